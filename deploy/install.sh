@@ -19,6 +19,22 @@ add_user() {
 	chmod a+rX "$etc" "$etc/manifest.toml"
 }
 
+# put_units FILE... replaces only units that are as this script left them. Their last lines hold their checksums.
+put_units() {
+	for supplied; do
+		unit=/etc/systemd/system/${supplied##*/}
+		if [ -e "$unit" ] && ! cmp -s "$supplied" "$unit" && [ "$(tail -n 1 "$unit")" != "$(sed '$d' "$unit" | seal)" ]; then
+			echo "$unit has been edited, or is from before 0.9.0. Put any edits in a drop-in, with systemctl edit, and delete it. No unit has changed." >&2
+			exit 1
+		fi
+	done
+	for supplied; do
+		install -m 644 "$supplied" /etc/systemd/system/
+		seal <"$supplied" >>"/etc/systemd/system/${supplied##*/}"
+	done
+}
+seal() { echo "# Change this with a drop-in. As installed: $(cksum)"; }
+
 case $#:${1:-}:$epoch in
 *:*:*[!0-9]*)
 	echo "an epoch is a number" >&2
@@ -34,9 +50,11 @@ case $#:${1:-}:$epoch in
 		mv "$etc/party.secret.first-start" "/var/lib/$user/first-start"
 		chown "$user:" "/var/lib/$user/first-start"
 	fi
-	for unit in party audit-export backup; do
-		install -m 644 "$here/oncesig-$unit${epoch:+@}".* /etc/systemd/system/
+	# One that exists may be remote storage, with an owner and a mode of its own.
+	for exports in "/var/lib/oncesig-audit${epoch:+-$epoch}" "/var/lib/oncesig-backup${epoch:+-$epoch}"; do
+		[ -e "$exports" ] || install -d -m 700 -o "$user" -g "$user" "$exports"
 	done
+	put_units "$here/oncesig-party${epoch:+@}".* "$here/oncesig-audit-export${epoch:+@}".* "$here/oncesig-backup${epoch:+@}".*
 	;;
 1:coordinator:)
 	user=oncesig-coordinator
@@ -48,7 +66,7 @@ case $#:${1:-}:$epoch in
 	find "$etc" -maxdepth 1 -name '*.crt' -exec chmod a+r {} +
 	find "$etc" -maxdepth 1 -type f \( -name '*.secret' -o -name '*.tokens' -o -name '*.key' -o -name pgpass \) \
 		! -name party.secret ! -name admin.key -exec chown "$user:" {} +
-	install -m 644 "$here/$user.service" /etc/systemd/system/
+	put_units "$here/$user.service"
 	;;
 [12]:retire:*)
 	admin=$(sed -n "s/^admin *= *[\"']\(.*\)[\"'].*/\1/p" "$etc/party.toml")

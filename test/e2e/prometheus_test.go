@@ -82,13 +82,16 @@ func TestPrometheusScrapesAndAlerts(t *testing.T) {
 	c.does("keys", "list")
 	c.Await(holds(`oncesig_coordinator_other_call_seconds_sum{method="ListKeys"} > 0`))
 
-	// Only an export that was compared with the cluster, or is of the regular series, ends a party's alert.
+	// Only an export that was compared with the cluster, or is of the regular series, and is on another device, ends a party's alert.
 	late := `count(ALERTS{alertname=~"Oncesig(AuditExport|Backup)Late"%s})`
 	c.Await(holds(fmt.Sprintf(late+" == 14", "")))
-	c.does("backup", "export", "--config", c.Party(3).Config, "--offline", t.TempDir())
-	c.does("audit", "export", "--config", c.Party(3).Config, "--out", t.TempDir()+"/once")
-	c.awaitOutput(true, "that is all", 1, "backup", "export", "--config", c.Party(2).Config, t.TempDir())
-	c.does("audit", "export", "--config", c.Party(2).Config, "--dir", t.TempDir(), "--regular")
+	c.does("backup", "export", "--config", c.Party(3).Config, "--offline", testcluster.Elsewhere(t))
+	c.does("audit", "export", "--config", c.Party(3).Config, "--out", testcluster.Elsewhere(t)+"/once")
+	c.does("audit", "export", "--config", c.Party(3).Config, "--dir", testcluster.Elsewhere(t))
+	c.does("audit", "export", "--config", c.Party(3).Config, "--dir", t.TempDir(), "--regular")
+	c.awaitOutput(true, "own device", 1, "backup", "export", "--config", c.Party(3).Config, t.TempDir())
+	c.awaitOutput(true, "that is all", 1, "backup", "export", "--config", c.Party(2).Config, testcluster.Elsewhere(t))
+	c.does("audit", "export", "--config", c.Party(2).Config, "--dir", testcluster.Elsewhere(t), "--regular")
 	c.Await(holds(fmt.Sprintf(late+" == 12 and "+late+" == 2", "", `, party="3"`)))
 
 	c.Kill(c.Parties[4:]...)

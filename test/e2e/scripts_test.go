@@ -17,7 +17,7 @@ import (
 )
 
 func TestAScriptCanRelyOnTheAuditsCommands(t *testing.T) {
-	c, dir := start(t, testcluster.Options{}), t.TempDir()
+	c, dir := start(t, testcluster.Options{}), testcluster.Elsewhere(t)
 	c.Stop(c.Parties[4:]...)
 	n := c.Party(1)
 	export := func(flags ...string) {
@@ -31,7 +31,7 @@ func TestAScriptCanRelyOnTheAuditsCommands(t *testing.T) {
 		return string(text)
 	}
 	for range 4 {
-		export("--dir", filepath.Join(dir, "kept"))
+		export("--dir", filepath.Join(dir, "kept"), "--regular")
 		for size := c.Status(n).Storage.JournalBytes; c.Status(n).Storage.JournalBytes < size+1000; {
 			c.signs(c.Keys[0])
 		}

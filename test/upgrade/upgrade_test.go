@@ -255,8 +255,9 @@ func TestAnAuditCarriesOn(t *testing.T) {
 		r.everyKeySigns(r.startAll())
 		r.Stop(r.Parties...)
 		var following, whole []string
+		offsite := testcluster.Elsewhere(r.t)
 		for i, n := range r.Parties {
-			following, whole = append(following, r.path(n.Name+".following")), append(whole, r.path(n.Name+".whole"))
+			following, whole = append(following, filepath.Join(offsite, n.Name+".following")), append(whole, r.path(n.Name+".whole"))
 			out, err := r.Run("audit", "export", "--config", n.Config, "--after", old[i], "--out", following[i], "--regular")
 			if r.Must(err); strings.Count(out, "\n") != 1 {
 				r.t.Errorf("%s does not carry on from its export: %s", n.Name, out)

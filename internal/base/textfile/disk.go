@@ -16,7 +16,7 @@ var ErrExposed = errors.New("a secret must be private to its owner")
 // publicMode holds under any umask, since a node's user must read what its operator has written. [os.CreateTemp] gives the rest 0600.
 const publicMode = 0o644
 
-// unfinished follows the name of a secret while it is written. A killed
+// unfinished follows the name of a secret that has one while it is written. A killed
 // writer leaves that copy behind, so it must not be hidden from whoever shreds the rest.
 const unfinished = ".unfinished-"
 
@@ -86,7 +86,7 @@ func CreateWith(path string, fill func(io.Writer) error) error {
 	return create(path, Format{}, fill)
 }
 
-// CreateSecretWith is [CreateWith] for a secret.
+// CreateSecretWith is [CreateWith] for a secret. The file has no name until it is whole, where the file system allows that.
 func CreateSecretWith(path string, fill func(io.Writer) error) error {
 	return create(path, Format{Secret: true}, fill)
 }
@@ -94,6 +94,11 @@ func CreateSecretWith(path string, fill func(io.Writer) error) error {
 func create(path string, f Format, fill func(io.Writer) error) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w, and is never overwritten; choose another path", path, fs.ErrExist)
+	}
+	if f.Secret {
+		if err := createUnnamed(path, fill); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
 	}
 	return write(path, f, fill, link)
 }

@@ -19,7 +19,7 @@ func again(t *testing.T, path string, under ...string) error {
 	return cmd.Run()
 }
 
-func TestAKilledWriterLeavesNoHiddenSecret(t *testing.T) {
+func TestAKilledWriterLeavesNoSecret(t *testing.T) {
 	create := func(path string, then func()) error {
 		return textfile.CreateSecretWith(path, func(w io.Writer) error {
 			defer then()
@@ -33,8 +33,11 @@ func TestAKilledWriterLeavesNoHiddenSecret(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "shares [1]")
 	died := again(t, path)
-	if left, _ := os.ReadDir(dir); len(left) != 1 || strings.HasPrefix(left[0].Name(), ".") {
+	if left, _ := os.ReadDir(dir); len(left) != 0 || died == nil {
 		t.Errorf("after %v, it left %v", died, left)
+	}
+	if err := os.WriteFile(path+".unfinished-1", nil, 0o600); err != nil { // as on a FAT stick
+		t.Fatal(err)
 	}
 	err := create(path, func() {})
 	if left, _ := os.ReadDir(dir); err != nil || len(left) != 1 {

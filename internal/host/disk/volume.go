@@ -37,6 +37,13 @@ func VolumeOf(dir string) (host.Volume, error) {
 	return describe(uint64(file.Dev), &space), nil //nolint:unconvert // not so on every system
 }
 
+// Apart reports whether two paths are known to lie on different devices.
+func Apart(a, b string) bool {
+	x, xErr := VolumeOf(a)
+	y, yErr := VolumeOf(b)
+	return xErr == nil && yErr == nil && x.ID != y.ID
+}
+
 func describe(device uint64, space *unix.Statfs_t) host.Volume {
 	// A file system with no limit, such as ramfs, reports no blocks.
 	const most = math.MaxInt64 / 4

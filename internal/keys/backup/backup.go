@@ -86,7 +86,8 @@ func LoadWith(read func(path string) (*secret.Party, error), manifestPath, secre
 		return o, err
 	}
 	o.Cell = cell
-	return o, o.Secret.Check(o.Manifest)
+	o.Manifest, err = o.Secret.EpochIn(o.Manifest)
+	return o, err
 }
 
 // Report says what a backup holds and what was done with it.

@@ -151,7 +151,7 @@ func listen(address string) (*net.TCPListener, error) {
 	}
 }
 
-// loadParty also returns what the manifest's file holds, which may be this epoch's retirement.
+// loadParty also returns what it takes from the manifest's file, which may be this epoch's retirement.
 func loadParty(cfg *config.Party, start func(safety.Config) *safety.Incarnation) (setup party.Config, file *manifest.Manifest, err error) {
 	if file, err = manifest.Load(cfg.Manifest); err != nil {
 		return setup, nil, err
@@ -169,7 +169,7 @@ func loadParty(cfg *config.Party, start func(safety.Config) *safety.Incarnation)
 		start = safety.Start
 	}
 	setup.Incarnation, setup.Tuning = start(party.Identity(setup.Manifest, setup.Secret, cfg.Cell)), Tuning(cfg)
-	return setup, file, nil
+	return setup, toShow(cfg, setup, file, setup.Manifest), nil
 }
 
 // Tuning is the defaults with what cfg sets.

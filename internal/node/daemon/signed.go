@@ -15,17 +15,22 @@ import (
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
-// ownEpoch is the party's own revision in a manifest file, which may be a later epoch's if that retires it.
+// ownEpoch is the party's own revision in a manifest file, which may be a later epoch's.
 func ownEpoch(file *manifest.Manifest, self *secret.Party) (*manifest.Manifest, error) {
-	own := file.Find(self.Cluster())
-	switch {
-	case own == nil:
-		return nil, self.Check(file)
-	case own != file && !file.Retires(own):
+	own, err := self.EpochIn(file)
+	if err == nil && own != file && file.Retired && !file.Retires(own) {
 		return nil, fmt.Errorf("%w: the manifest is a successor's, and does not stop this party: that takes a retirement "+
 			"with the certificate of the handover's end, and the old parties' signatures", secret.ErrCluster)
 	}
-	return own, self.Check(own)
+	return own, err
+}
+
+// toShow is what a party takes from its file. No file begins a handover.
+func toShow(cfg *config.Party, setup party.Config, file, own *manifest.Manifest) *manifest.Manifest {
+	if own == file || file.Retires(own) || knowsSuccessor(cfg, setup, file) {
+		return file
+	}
+	return own
 }
 
 // knowsSuccessor reports whether a file is a revision of a successor that the party was shown before, so that taking it begins no handover.
@@ -135,7 +140,8 @@ func (p *partyDaemon) watchers(cfg *config.Party, setup party.Config) []*watcher
 		if err != nil {
 			return err
 		}
-		p.Step(func() { p.party.SetManifest(file) }) // even a losing revision may remove something
+		shown := toShow(cfg, setup, file, own)
+		p.Step(func() { p.party.SetManifest(shown) }) // even a losing revision may remove something
 		if own != file || own.Edition() == given.Edition() {
 			return nil
 		}

@@ -63,6 +63,8 @@ type Options struct {
 	Progress func(doing string, done, total int)
 	// After is an earlier export, from whose last group on this one is made.
 	After *Cursor
+	// Alone says that only After's series counts, and not what the regular one has let the party delete.
+	Alone bool
 	// Compress packs the groups, and gzips the whole.
 	Compress bool
 }
@@ -121,7 +123,7 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 	if err := x.pin(segments); err != nil {
 		return Exported{}, err
 	}
-	x.exported, x.after = lastExported(src, o.After), head.After
+	x.exported, x.after = lastExported(src, o), head.After
 	x.trimmed = len(segments) > 0 && segments[0].Number > x.exported
 	x.out.begin(head)
 	segments = slices.DeleteFunc(segments, func(s journal.Segment) bool { return s.Number < from.Segment })
@@ -146,9 +148,12 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 }
 
 // lastExported is the segment in which the cursor's export ended, or else the last regular one.
-func lastExported(src Source, after *Cursor) uint64 {
-	if after != nil {
-		return after.end.Segment
+func lastExported(src Source, o Options) uint64 {
+	if o.After != nil {
+		return o.After.end.Segment
+	}
+	if o.Alone {
+		return 0
 	}
 	text, _ := os.ReadFile(filepath.Join(src.DataDir, journal.MarkName)) // without one, nothing was exported
 	return journal.ParseMark(text).Segment

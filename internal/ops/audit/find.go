@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"runtime"
 	"slices"
@@ -20,6 +21,9 @@ import (
 // Find searches exports, or directories of them, of the manifest's epoch and earlier ones. It reads most
 // just once, and its memory grows only with what it finds. The notes say what the exports leave out.
 func Find(ctx context.Context, m *manifest.Manifest, paths []string, q rows.Query) (*rows.Found, []verdict.Note, error) {
+	if err := m.Binding.CheckPath(q.Path); err != nil && q.Path != "" {
+		return nil, nil, fmt.Errorf("no signer takes that path: %w", err)
+	}
 	listed, err := files.Find(paths)
 	if err != nil {
 		return nil, nil, err

@@ -182,12 +182,14 @@ func TestOnlyOneSeriesOfExportsLetsRecordsGo(t *testing.T) {
 		}
 		w.sign(spend{})
 		before := mark()
-		err := series.Acknowledge(src, must(audit.Export(t.Context(), io.Discard, src, o)), name, adopt)
+		err := series.Acknowledge(src, must(audit.Export(t.Context(), io.Discard, src, o)), "", name, adopt)
 		if (mark() != before) != moves || errors.Is(err, series.ErrNotRegular) == moves {
 			t.Fatalf("%s moved the mark from %v to %v: %v", name, before, mark(), err)
 		}
 	}
-	try("/kept", false, false, true)
+	try("/trial", false, false, false)
+	try("/trial", true, false, false)
+	try("/kept", false, true, true)
 	try("/look", false, false, false)
 	try("/look", true, false, false)
 	try("/kept", true, false, true)
@@ -198,6 +200,28 @@ func TestOnlyOneSeriesOfExportsLetsRecordsGo(t *testing.T) {
 	must(0, w.parties[1].disk.Replace(journal.MarkName, mark().Text())) // as an earlier release left it
 	try("/look", false, false, false)
 	try("/kept", true, false, true)
+}
+
+func TestAnExportBesideTheJournalCountsOnlyOnceItHasLeft(t *testing.T) {
+	t.Parallel()
+	w, dir := newWorld(t), t.TempDir()
+	src := audit.Source{Secret: cluster.Parties[0], DataDir: w.parties[1].dir}
+	export := func(name string, want journal.Mark) journal.Mark {
+		t.Helper()
+		w.sign(spend{})
+		path := filepath.Join(dir, name)
+		x := must(series.ExportFile(t.Context(), path, src, audit.Options{}))
+		err := series.Acknowledge(src, x, path, series.Name(dir), true)
+		if text, _ := w.parties[1].disk.Read(journal.MarkName); journal.ParseMark(text) != want || !errors.Is(err, series.ErrSameDevice) {
+			t.Fatalf("after the %s export the mark is %q, and not %v: %v", name, text, want, err)
+		}
+		return x.Reached
+	}
+	first := export("first", journal.Mark{})
+	export("second", journal.Mark{})
+	must(0, os.Remove(filepath.Join(dir, "first")))
+	export("third", first)
+	export("fourth", first)
 }
 
 func TestExportsOfAJournalThatIsBeingWrittenMissNothing(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 
 func (e *exam) party(ctx context.Context, cfg *config.Party) {
 	m := e.manifest(cfg.Manifest)
-	self := e.partySecret(cfg, m)
+	self, m := e.partySecret(cfg, m)
 	e.memory(&cfg.Node, func() error { return daemon.FitParty(cfg) })
 	e.disk(cfg)
 	if self == nil {
@@ -45,15 +45,15 @@ func (e *exam) party(ctx context.Context, cfg *config.Party) {
 	e.links(ctx, m, self, cfg.Routes, ident.Peer{Cell: cfg.Cell, Party: self.Number})
 }
 
-// partySecret returns nil unless the party could run under m.
-func (e *exam) partySecret(cfg *config.Party, m *manifest.Manifest) *secret.Party {
+// partySecret returns the secret and its epoch, or nothing unless the party could run under m.
+func (e *exam) partySecret(cfg *config.Party, m *manifest.Manifest) (*secret.Party, *manifest.Manifest) {
 	self, err := secret.LoadParty(cfg.Secret)
 	if err == nil && m != nil {
-		err = self.Check(m)
+		m, err = self.EpochIn(m)
 	}
 	if err != nil {
 		e.fail("secret", err)
-		return nil
+		return nil, nil
 	}
 	if within(cfg.DataDir, cfg.Secret) {
 		e.add(Fail, "secret", "it is inside data_dir, where any snapshot of the data would hold it", "move it out of data_dir")
@@ -64,10 +64,10 @@ func (e *exam) partySecret(cfg *config.Party, m *manifest.Manifest) *secret.Part
 	}
 	e.owner(cfg.Secret)
 	if m == nil {
-		return nil
+		return nil, nil
 	}
 	e.add(OK, "secret", fmt.Sprintf("party %d, pinned to this cluster", self.Number), "")
-	return self
+	return self, m
 }
 
 func (e *exam) policy(path string, m *manifest.Manifest, party ident.Party) *policy.Signed {

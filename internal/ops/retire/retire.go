@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -27,7 +28,6 @@ import (
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/party/results"
-	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -48,6 +48,9 @@ type Evidence struct {
 	// Receipt, if set, is where to write one, for the check in another cell.
 	Receipt string
 
+	// Export, if set, first makes the backups and the audit export, and names them in the evidence.
+	Export func(*Evidence) error
+
 	Progress func(doing string, done, total int) // may be nil
 }
 
@@ -62,6 +65,7 @@ type side struct {
 	backup.Operator
 	cfg     config.Party
 	inForce *manifest.Manifest // which may be later than the host's file
+	holding *oncall.Holding    // of a successor's party
 }
 
 func load(path string) (s *side, err error) {
@@ -96,6 +100,14 @@ func Check(ctx context.Context, x Evidence, now time.Time) ([]Item, error) {
 	case old == nil && (x.OldBackup != "" || x.OldAudit != ""):
 		return nil, errors.New("--old-backup and --old-audit go with --old-config")
 	}
+	if next != nil { // first, so that keys made meanwhile do not count against the backup
+		next.holding = oncall.AskHolding(ctx, next.Operator, &next.cfg, x.Gone...)
+	}
+	if x.Export != nil {
+		if err := x.Export(&x); err != nil {
+			return nil, fmt.Errorf("do not retire the old epoch: an export failed: %w", err)
+		}
+	}
 	items, sides := x.checkHere(ctx, next, old, now), slices.DeleteFunc([]*side{old, next}, func(s *side) bool { return s == nil })
 	if x.Receipt != "" {
 		return items, writeReceipt(x.Receipt, items, sides, now)
@@ -128,12 +140,11 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	add("the new policy keeps the old epoch's revocations", cmp.Or(err, oncall.KeepsRevocations(&running)))
 	compare := next.covered
 	if unready == nil { // the lists are compared with the backup, so the party must have all of that
-		holding := oncall.AskHolding(ctx, next.Operator, &next.cfg, x.Gone...)
 		compare = func(ctx context.Context, r *backup.Report) error {
-			if err := holding.Compare(ctx, r); err != nil {
+			if err := next.holding.Compare(ctx, r); err != nil {
 				return err
 			}
-			return holding.CompareNotes(ctx, false)
+			return next.holding.CompareNotes(ctx, false)
 		}
 	}
 	held, err := x.verify(ctx, next, x.Backup, "--backup", compare)
@@ -347,7 +358,7 @@ func (s *side) seek(last *write, name string, depth int) error {
 	case err != nil:
 		return err
 	case !info.IsDir():
-		if !upkeep(name) && info.ModTime().After(last.at) {
+		if signedInto(name) && info.ModTime().After(last.at) {
 			*last = write{name, info.ModTime()}
 		}
 		return nil
@@ -361,7 +372,10 @@ func (s *side) seek(last *write, name string, depth int) error {
 	return err
 }
 
-// upkeep reports whether a party writes that file while it signs nothing.
-func upkeep(name string) bool {
-	return filepath.Base(name) == space.Anchor || filepath.Ext(name) == ".age" || filepath.Ext(name) == ".idx"
+// copiedLog is in the name of a log of results that were copied from a peer.
+var copiedLog = regexp.MustCompile(`\.v\d+-[1-9]`)
+
+// signedInto reports whether a party writes that file only as it signs.
+func signedInto(name string) bool {
+	return filepath.Ext(name) == ".log" && !copiedLog.MatchString(filepath.Base(name))
 }

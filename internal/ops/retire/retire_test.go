@@ -40,6 +40,19 @@ func TestAListIsComparedWithWhatIsHeld(t *testing.T) {
 	}
 }
 
+func TestCopyingSignaturesIsNotSigning(t *testing.T) {
+	for name, signed := range map[string]bool{"vouched": false, "a1.v3-4-5dc0.log": false, "a1.v3-4-5dc0.msg": false, "a1.v3.log": true} {
+		s := new(side)
+		s.cfg.DataDir = t.TempDir()
+		if err := os.CopyFS(s.cfg.DataDir, fstest.MapFS{"results/" + name: {}}); err != nil {
+			t.Fatal(err)
+		}
+		if err := s.quiet(new(time.Hour), time.Now()); (err != nil) != signed {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+}
+
 func TestARecentSignatureIsSeenThroughLinks(t *testing.T) {
 	must := func(errs ...error) {
 		t.Helper()

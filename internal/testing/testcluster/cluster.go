@@ -28,6 +28,7 @@ import (
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/protocol/status"
@@ -342,4 +343,20 @@ func (c *Cluster) Run(args ...string) (string, error) {
 		err = fmt.Errorf("oncesig %q: %w\n%s", args, err, out)
 	}
 	return string(out), err
+}
+
+// Elsewhere makes a directory on another device than the cluster's, as an export needs if it is to count.
+func Elsewhere(t testing.TB) string {
+	for _, root := range []string{"/dev/shm", "/var/tmp"} {
+		if disk.Apart(root, os.TempDir()) {
+			dir, err := os.MkdirTemp(root, "oncesig")
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { _ = os.RemoveAll(dir) })
+			return dir
+		}
+	}
+	t.Fatal("there is no second device")
+	return ""
 }

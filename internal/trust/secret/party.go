@@ -128,6 +128,12 @@ func (p *Party) Check(m *manifest.Manifest) error {
 	return m.Complete()
 }
 
+// EpochIn is the party's own epoch in a manifest, which may be a successor's, as where a coordinator shares the file. It passes [Party.Check].
+func (p *Party) EpochIn(m *manifest.Manifest) (*manifest.Manifest, error) {
+	own := cmp.Or(m.Find(p.cluster), m)
+	return own, p.Check(own)
+}
+
 func holds(listed *manifest.Card, fingerprint ident.Digest, role string, number int) error {
 	switch {
 	case listed == nil:
@@ -170,7 +176,7 @@ func (p *Party) Save(path string) error {
 // LoadParty reads a party's secret. Nothing may run on it before [Party.Check].
 func LoadParty(path string) (*Party, error) { return textfile.Load(partyFormat, path, unsealParty) }
 
-// LoadPartyClearOrSealed is LoadParty for a command that reads two epochs' secrets, of which only one may be sealed.
+// LoadPartyClearOrSealed is LoadParty for a command that may meet either epoch's secret, of which only one may be sealed.
 // A party must not use it, or its host could swap a sealed secret for one of its own.
 func LoadPartyClearOrSealed(path string) (*Party, error) {
 	if p, err := textfile.Load(partyFormat, path, parseParty); err == nil {

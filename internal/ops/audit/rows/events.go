@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/event"
 )
@@ -43,6 +45,12 @@ func (s *Scan) addEvent(e *event.Event, at time.Time) {
 	}
 	signers := make([]signer, len(keys))
 	var aliased []int
+	if s.Binding == frost.BIP445 { // a Taproot output is frozen and disabled by the key that it comes from
+		for i, k := range keys {
+			signers[i] = signer{k.ID, path.Join(k.Path, "tr")}
+		}
+		aliased = s.matching(signers)
+	}
 	for i, k := range keys {
 		signers[i] = signer{k.ID, k.Path}
 		if slices.Contains(s.found.aliases, signers[i]) {

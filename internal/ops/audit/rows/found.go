@@ -20,20 +20,23 @@ type Found struct {
 	Ends map[ident.Cell]time.Time
 
 	query Query
-	// aliases are the other names under which an event befalls the child that is sought: its parent, and its address.
+	// aliases are the other names under which an event befalls the child that is sought: each key above it, by path and by ID.
 	aliases []signer
 
 	mu       sync.Mutex
-	requests map[request]*history
+	requests map[request][]attempt
 	releases map[claim]wire.Bits
 	events   map[happening]*sighting
 }
 
 // NewFound starts a search.
 func NewFound(q Query) *Found {
-	f := &Found{query: q, requests: map[request]*history{}, releases: map[claim]wire.Bits{}, events: map[happening]*sighting{}}
+	f := &Found{query: q, requests: map[request][]attempt{}, releases: map[claim]wire.Bits{}, events: map[happening]*sighting{}}
 	if q.Key != nil && q.Path != "" {
-		f.aliases = []signer{{key: *q.Key}, {key: q.addresses(signer{*q.Key, q.Path})[0]}}
+		for path := range q.Binding.Above(q.Path) {
+			above := signer{*q.Key, path}
+			f.aliases = append(f.aliases, above, signer{key: q.addresses(above)[0]})
+		}
 	}
 	return f
 }

@@ -25,18 +25,13 @@ type claim struct {
 	digest ident.Digest
 }
 
-type history struct {
-	sighting
-	attempts []attempt
-}
-
 // attempt is a request's place in one batch.
 type attempt struct {
+	sighting
 	claim       ident.Digest
 	item        int
 	coordinator uint16
 	signers     ident.PartySet
-	recorded    ident.PartySet // the parties whose journals have it
 	admitted    ident.PartySet
 }
 
@@ -77,28 +72,23 @@ func (s *Scan) addAttempt(e *journal.Entry, item int, at time.Time) {
 	r := request{id: requestID(s.cell, it), client: it.Client, signer: signer{it.Key, it.Path}, message: it.MessageHash}
 	s.found.mu.Lock()
 	defer s.found.mu.Unlock()
-	h := s.found.requests[r]
-	if h == nil {
-		h = new(history)
-		s.found.requests[r] = h
-	}
-	s.see(&h.sighting, at)
-	i := slices.IndexFunc(h.attempts, func(a attempt) bool {
+	attempts := s.found.requests[r]
+	i := slices.IndexFunc(attempts, func(a attempt) bool {
 		// A party that says otherwise than its co-signers gets an attempt of its own, and cannot spoil theirs.
 		return a.claim == e.Claim && a.item == item && a.signers == e.Signers && a.coordinator == e.Coordinator.Coordinator
 	})
 	if i < 0 {
-		i = len(h.attempts)
-		h.attempts = append(h.attempts, attempt{claim: e.Claim, item: item, coordinator: e.Coordinator.Coordinator, signers: e.Signers})
+		i = len(attempts)
+		attempts = append(attempts, attempt{claim: e.Claim, item: item, coordinator: e.Coordinator.Coordinator, signers: e.Signers})
+		s.found.requests[r] = attempts
 	}
-	a := &h.attempts[i]
-	a.recorded = a.recorded.With(s.party)
-	if it.Admitted {
+	a := &attempts[i]
+	if s.see(&a.sighting, at); it.Admitted {
 		a.admitted = a.admitted.With(s.party)
 	}
 }
 
-// outcome is the attempt of a request that got furthest.
+// outcome is the first attempt of a request, within the span, that got furthest.
 type outcome struct {
 	attempt
 	released ident.PartySet
@@ -106,12 +96,17 @@ type outcome struct {
 
 // outcome reports false if every party that recorded the request is known to have withheld its share.
 // One party's word that it withheld hides nothing.
-func (f *Found) outcome(h *history) (best outcome, possible bool) {
-	slices.SortFunc(h.attempts, func(a, b attempt) int { return bytes.Compare(a.claim[:], b.claim[:]) })
-	for _, a := range h.attempts {
+func (f *Found) outcome(attempts []attempt) (best outcome, possible bool) {
+	slices.SortFunc(attempts, func(a, b attempt) int {
+		return cmp.Or(cmp.Compare(a.first, b.first), bytes.Compare(a.claim[:], b.claim[:]))
+	})
+	for _, a := range attempts {
+		if !a.covered {
+			continue
+		}
 		o := outcome{attempt: a}
 		unrecorded := false
-		for p := range a.recorded.All() {
+		for p := range a.parties.All() {
 			items, recorded := f.releases[claim{p, a.claim}]
 			if items.Has(a.item) {
 				o.released = o.released.With(p)
@@ -136,12 +131,12 @@ func (o *outcome) state() string {
 func (f *Found) signatureTable() Table {
 	type row struct {
 		request
-		*history
+		outcome
 	}
 	var rows []row
-	for r, h := range f.requests {
-		if _, possible := f.outcome(h); possible && h.covered {
-			rows = append(rows, row{r, h})
+	for r, attempts := range f.requests {
+		if o, possible := f.outcome(attempts); possible {
+			rows = append(rows, row{r, o})
 		}
 	}
 	slices.SortFunc(rows, func(a, b row) int {
@@ -160,13 +155,12 @@ func (f *Found) signatureTable() Table {
 		Len:     len(rows),
 		Row: func(i int) []any {
 			r := &rows[i]
-			o, _ := f.outcome(r.history)
 			var child ident.Key
 			if r.signer.path != "" {
 				child = derived[i]
 			}
 			return []any{
-				r.time(), o.state(), r.client.String(), int(o.coordinator), o.signers, o.released,
+				r.time(), r.state(), r.client.String(), int(r.coordinator), r.signers, r.released,
 				r.signer.key.String(), r.signer.path, unlessZero(child), hex.EncodeToString(r.message[:]), r.id.String(),
 			}
 		},

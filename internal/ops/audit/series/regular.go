@@ -19,36 +19,78 @@ type Name string
 // ByHand is exports that a script chains for itself.
 const ByHand Name = "-"
 
-// ErrNotRegular means that an export is not one of those that the party goes by.
-var ErrNotRegular = errors.New("this is not the party's regular export")
+// waitingName is the mark of an export that lies on the journal's own device, and then that export's path.
+const waitingName = journal.MarkName + "-here"
 
-// Acknowledge tells the party that an export is safely written, so that it may delete
-// those records first and raises no alarm for them. The party goes by one series alone, or a
-// copy taken on the side would cost that series records. With adopt, this becomes the one.
-// So it does where there is none yet, unless it is new and an earlier release has left a mark.
-func Acknowledge(src audit.Source, x audit.Exported, series Name, adopt bool) error {
+var (
+	// ErrNotRegular means that an export is not one of those that the party goes by.
+	ErrNotRegular = errors.New("this is not the party's regular export")
+	// ErrSameDevice means that whatever destroys the journal would destroy the export.
+	ErrSameDevice = errors.New("the export is on the journal's own device, so it counts only once a later one finds that it has been moved away")
+)
+
+// Regular is the series that the party goes by, or nothing.
+func Regular(src audit.Source) Name {
+	_, name, _ := readMark(filepath.Join(src.DataDir, journal.MarkName))
+	return Name(name)
+}
+
+func readMark(path string) (mark []byte, rest string, err error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	end := bytes.IndexByte(text, '\n') + 1
+	return text[:end:end], string(text[end:]), err
+}
+
+// Acknowledge tells the party that an export is safely written, so that it may delete those records. The party goes by one
+// series alone, or a copy taken on the side would cost that series records. With adopt, this becomes the one. So it does
+// if it follows a mark that an earlier release has left. file is the export's absolute path, or nothing for a pipe.
+func Acknowledge(src audit.Source, x audit.Exported, file string, series Name, adopt bool) error {
 	if src.Copy {
 		return nil
 	}
 	path := filepath.Join(src.DataDir, journal.MarkName)
-	text, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !adopt {
+	mark, owner, err := readMark(path)
+	if err != nil && !adopt {
 		return err
 	}
-	_, owner, _ := bytes.Cut(text, []byte("\n"))
 	switch regular := Name(owner); {
-	case adopt, regular == series, regular == "" && (x.Followed || len(text) == 0):
+	case adopt, regular == series, regular == "" && x.Followed && len(mark) > 0:
 	case regular == "", regular == ByHand:
 		return ErrNotRegular
 	default:
 		return fmt.Errorf("%w, which goes to %s", ErrNotRegular, regular)
 	}
-	if x.Groups == 0 && len(text) == 0 { // a party that has yet to sign has no journal
+	if x.Groups == 0 && len(mark) == 0 { // a party that has yet to sign has no journal
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 			return err
 		}
 		src.Give(filepath.Dir(path))
 	}
-	defer src.Give(path)
-	return disk.WriteFile(path, append(x.Reached.Text(), series...))
+	write := func(path string, mark []byte, rest string) error {
+		defer src.Give(path)
+		return disk.WriteFile(path, append(mark, rest...))
+	}
+	if file == "" || disk.Apart(file, filepath.Dir(path)) {
+		return write(path, x.Reached.Text(), string(series))
+	}
+	waiting := filepath.Join(src.DataDir, waitingName)
+	mark, earlier, err := readMark(waiting)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Lstat(earlier); !errors.Is(err, fs.ErrNotExist) {
+		return ErrSameDevice
+	}
+	if earlier != "" && (series == ByHand || filepath.Dir(earlier) == string(series)) {
+		if err := write(path, mark, string(series)); err != nil {
+			return err
+		}
+	}
+	if err := write(waiting, x.Reached.Text(), file); err != nil {
+		return err
+	}
+	return ErrSameDevice
 }

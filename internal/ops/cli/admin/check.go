@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -48,13 +49,14 @@ successor has both and one has the label, and it names the other.`,
 	cmd.MarkFlagsOneRequired("config", "old-config")
 	cmd.MarkFlagsMutuallyExclusive("out", "twin")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *offsite == "" && len(*oldGone) > 0 {
+			return errors.New("--old-gone goes with --export-to")
+		}
 		if flags.Changed("old-keep") {
 			x.OldKeep = keep
 		}
 		if *offsite != "" {
-			if err := exportEvidence(cmd, &x, *offsite, *oldGone); err != nil {
-				return fmt.Errorf("do not retire the old epoch: an export failed: %w", err)
-			}
+			x.Export = func(x *retire.Evidence) error { return exportEvidence(cmd, x, *offsite, *oldGone) }
 		}
 		x.Progress = command.Progress(cmd.ErrOrStderr())
 		items, err := retire.Check(cmd.Context(), x, time.Now())

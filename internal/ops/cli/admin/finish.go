@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -38,7 +39,7 @@ It stops no process, and knows of no offline copy or snapshot. Those are left to
 		if err != nil {
 			return err
 		}
-		doomed, err := retiredSecrets(m, *dir, *more)
+		doomed, err := retiredSecrets(cmd.ErrOrStderr(), m, *dir, *more)
 		if err != nil {
 			return fmt.Errorf("nothing is destroyed: %w", err)
 		}
@@ -67,7 +68,7 @@ It stops no process, and knows of no offline copy or snapshot. Those are left to
 }
 
 // retiredSecrets lists the files to destroy. It fails unless the new files can then take their places.
-func retiredSecrets(m *manifest.Manifest, dir string, more []string) (doomed []string, _ error) {
+func retiredSecrets(notes io.Writer, m *manifest.Manifest, dir string, more []string) (doomed []string, _ error) {
 	for _, name := range []string{secretName, adminName} {
 		if next := filepath.Join(dir, name); exists(next) {
 			if epoch, err := epochOf(m, next); epoch != m {
@@ -80,7 +81,14 @@ func retiredSecrets(m *manifest.Manifest, dir string, more []string) (doomed []s
 			doomed = append(doomed, name)
 		}
 	}
-	doomed = append(doomed, more...)
+	repeated := len(doomed) == 0 // those go first
+	for _, path := range more {
+		if repeated && !exists(path) {
+			fmt.Fprintf(notes, "note: there is no %s; if no earlier run destroyed it, check that name\n", path)
+		} else {
+			doomed = append(doomed, path)
+		}
+	}
 	for _, path := range doomed {
 		if epoch, err := epochOf(m, path); err != nil || !m.Retires(epoch) {
 			return nil, cmp.Or(err, fmt.Errorf("%s is not of an epoch that this retires", path))

@@ -44,13 +44,18 @@ func cellsFlag(cmd *cobra.Command) *[]string {
 	return cmd.Flags().StringArray("cell", nil, "a cell, as `NUMBER=HOST:PORT,...` with an address for each party in order; may be repeated")
 }
 
-func parseCells(specs []string) ([]manifest.Cell, error) {
+// parseCells keeps new cells within their epoch's hundred, or a successor could take the number of one that has been removed.
+func parseCells(specs []string, first ident.Cell, listed []manifest.Cell) ([]manifest.Cell, error) {
 	var cells []manifest.Cell
 	for _, spec := range specs {
 		digits, list, _ := strings.Cut(spec, "=")
 		number, err := strconv.ParseUint(strings.TrimSpace(digits), 10, 16)
 		if err != nil {
 			return nil, fmt.Errorf("--cell %.60q must start with the cell's number, as in 0=host1:7400,host2:7400", spec)
+		}
+		known := slices.ContainsFunc(listed, func(c manifest.Cell) bool { return c.Number == ident.Cell(number) })
+		if last := int(first) + manifest.CellsPerEpoch - 1; int(number) > last && !known {
+			return nil, fmt.Errorf("--cell %d: this epoch's cells are numbered from %d to %d, since higher numbers are its successors'", number, first, last)
 		}
 		cells = append(cells, manifest.Cell{Number: ident.Cell(number), Addresses: splitAddresses(list)})
 	}
@@ -93,7 +98,7 @@ func newManifestAssembleCmd() *cobra.Command {
 		c := manifest.Contents{Revision: 1, Threshold: *threshold}
 		var errs [3]error
 		c.Parties, c.Coordinators, errs[0] = loadCards(cards)
-		c.Cells, errs[1] = parseCells(*cells)
+		c.Cells, errs[1] = parseCells(*cells, 0, nil)
 		c.Binding, errs[2] = frost.ParseBinding(*binding)
 		if err := errors.Join(errs[:]...); err != nil {
 			return err
@@ -152,7 +157,7 @@ gives an existing one new addresses. As many operators as the threshold must sig
 		}
 		m := history.InForce()
 		parties, added, cardsErr := loadCards(*cards)
-		cells, cellsErr := parseCells(*cellSpecs)
+		cells, cellsErr := parseCells(*cellSpecs, m.FirstCell, m.Cells)
 		keptCoordinators, err := withoutNumbers(m.Coordinators, *oldCoordinators, "coordinator", func(c manifest.Card) int { return int(c.Number) })
 		keptCells, removeErr := withoutNumbers(m.Cells, *oldCells, "cell", func(c manifest.Cell) int { return int(c.Number) })
 		gone, goneErr := goneSince(*since, m)

@@ -73,7 +73,7 @@ If you have no policy yet, it signs one that allows nothing, or with --like one 
 		fmt.Fprintf(cmd.OutOrStdout(), "party %d is pinned to cluster %x\nkeep a copy of %s offline: without it this party's shares are lost\n",
 			party.Number, id, secretPath)
 		if host.dir != "" {
-			if err := host.firstPolicy(cmd, manifestPath, *dir); err != nil {
+			if err := host.firstPolicy(cmd, m, party.Number, manifestPath, *dir); err != nil {
 				return fmt.Errorf("%w\nNothing is installed yet; mend that, and run this again", err)
 			}
 			return host.install(cmd, m, party.Number, secretPath, filepath.Join(*dir, policyName))
@@ -150,12 +150,19 @@ func exists(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func (h *hostFlags) firstPolicy(cmd *cobra.Command, manifestPath, workDir string) error {
+func (h *hostFlags) firstPolicy(cmd *cobra.Command, m *manifest.Manifest, party ident.Party, manifestPath, workDir string) error {
 	path := filepath.Join(workDir, policyName)
 	files := []string{"--manifest=" + manifestPath, "--admin-key=" + filepath.Join(workDir, adminName), "--policy=" + path}
 	switch {
-	case exists(path):
+	case exists(path) && !cmd.Flags().Changed("like"):
 		return nil
+	case exists(path):
+		kept, err := policy.Load(m, party, path)
+		if err == nil && h.like == 0 && len(kept.Rules().Clients) > 0 {
+			return fmt.Errorf("--like 0 asks for an empty policy, and %s allows clients; remove them with `oncesig policy remove-client`, or leave --like out", path)
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "note: %s exists, and is installed as it is, whatever --like says\n", path)
+		return err
 	case h.like == 0:
 		return command.Run(cmd, nil, append([]string{"policy", "init"}, files...)...)
 	}

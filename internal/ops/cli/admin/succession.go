@@ -94,7 +94,7 @@ func (f *handOverFlags) sign(m *manifest.Manifest, admin *secret.Admin) error {
 	case (m.Weakens() || f.weaker != "") && !strings.EqualFold(strings.ReplaceAll(strings.TrimSpace(f.weaker), " ", "-"), shape):
 		return fmt.Errorf("the successor is %s, and a lower threshold or fewer parties than before needs your explicit word: if you mean that, add --weaker %[1]s", shape)
 	}
-	party, err := secret.LoadParty(f.secret)
+	party, err := secret.LoadPartyClearOrSealed(f.secret)
 	if err != nil {
 		return fmt.Errorf("%w; a successor is also signed with the old party's secret, so give its offline copy with --secret", err)
 	}

@@ -57,13 +57,23 @@ func newAuditExportCmd() *cobra.Command {
 			for _, why := range next.Unusable {
 				fmt.Fprintf(cmd.ErrOrStderr(), "passing over an export that cannot be read: %v\n", why)
 			}
+			name, file, err := locate(seriesDir, next.Path)
+			if err != nil {
+				return err
+			}
 			options := audit.Options{After: next.After, Compress: compress, Progress: command.Progress(cmd.ErrOrStderr())}
+			options.Alone = regular && series.Regular(src) != name
 			sum, err := auditExportTo(cmd.Context(), next.Path, cmd.OutOrStdout(), src, options)
 			if err != nil {
 				return err
 			}
 			describeExport(cmd.ErrOrStderr(), sum)
-			acknowledge(cmd.ErrOrStderr(), src, sum, seriesDir, regular, next.After != nil)
+			switch {
+			case regular || seriesDir != "":
+				describeAcknowledgement(cmd.ErrOrStderr(), series.Acknowledge(src, sum, file, name, regular))
+			case sum.Followed && !src.Copy:
+				describeAcknowledgement(cmd.ErrOrStderr(), series.ErrNotRegular)
+			}
 			if seriesDir != "" {
 				fmt.Fprintln(cmd.OutOrStdout(), next.Path)
 			}
@@ -92,33 +102,36 @@ func newAuditExportCmd() *cobra.Command {
 func checkOutrun(w io.Writer, sum audit.Exported, inSeries bool) error {
 	switch {
 	case sum.Outrun && (inSeries || sum.First):
-		return errors.New("the export was written, but has a gap: older files of the journal are gone; if they outgrew their room, export more often or give the journal more (docs/runbook.md#export_overdue), and otherwise check the disk")
+		return errors.New("the export was written, but has a gap: older files of the journal are gone; if another series has them, keep that; if they outgrew journal_quota, export more often or raise it (docs/runbook.md#export_overdue); and otherwise check the disk")
 	case sum.Outrun:
 		fmt.Fprintln(w, "the journal no longer has its oldest records; run `oncesig audit verify` with the earlier exports to see whether they do")
 	}
 	return nil
 }
 
-// acknowledge tells the party of a regular export. The export is whole whatever comes of that.
-func acknowledge(w io.Writer, src audit.Source, sum audit.Exported, dir string, regular, chained bool) {
-	name, err := series.ByHand, error(nil)
-	switch {
-	case dir != "":
-		if dir, err = filepath.Abs(dir); err == nil {
-			dir, err = filepath.EvalSymlinks(dir)
-		}
-		name = series.Name(dir)
-	case !regular && (!chained || src.Copy):
-		return
-	case !regular:
-		err = series.ErrNotRegular
+// locate names an export's series and its file, whatever links and working directory led to them. A pipe is no file.
+func locate(seriesDir, path string) (_ series.Name, file string, _ error) {
+	if path == "-" {
+		return series.ByHand, "", nil
 	}
+	dir, err := filepath.Abs(filepath.Dir(path))
 	if err == nil {
-		err = series.Acknowledge(src, sum, name, regular)
+		dir, err = filepath.EvalSymlinks(dir)
 	}
-	if errors.Is(err, series.ErrNotRegular) {
+	if file = filepath.Join(dir, filepath.Base(path)); seriesDir == "" {
+		return series.ByHand, file, err
+	}
+	return series.Name(dir), file, err
+}
+
+// describeAcknowledgement says why the party does not go by an export, which is whole all the same.
+func describeAcknowledgement(w io.Writer, err error) {
+	switch {
+	case errors.Is(err, series.ErrNotRegular):
 		fmt.Fprintf(w, "%v, so the party keeps these records; if it should be, add --regular\n", err)
-	} else if err != nil {
+	case errors.Is(err, series.ErrSameDevice):
+		fmt.Fprintln(w, err)
+	case err != nil:
 		fmt.Fprintf(w, "the export is whole, but the party cannot be told, and may raise export_overdue: %v\n", err)
 	}
 }
@@ -132,11 +145,11 @@ func auditSource(configPath string) (audit.Source, *manifest.Manifest, error) {
 	if err != nil {
 		return audit.Source{}, nil, err
 	}
-	s, err := secret.LoadParty(cfg.Secret)
-	if err != nil {
-		return audit.Source{}, nil, err
+	s, err := secret.LoadPartyClearOrSealed(cfg.Secret)
+	if err == nil {
+		m, err = s.EpochIn(m)
 	}
-	return audit.Source{Secret: s, Cell: cfg.Cell, DataDir: cfg.DataDir}, m, s.Check(m)
+	return audit.Source{Secret: s, Cell: cfg.Cell, DataDir: cfg.DataDir}, m, err
 }
 
 func auditExportTo(ctx context.Context, path string, stdout io.Writer, src audit.Source, o audit.Options) (audit.Exported, error) {

@@ -15,6 +15,7 @@ import (
 
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/keys/backup"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/cli/command"
@@ -102,7 +103,7 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err := disk.CheckVolume(cfg.DataDir, cfg.VolumeNote()); err != nil && (verb == "export" || verb == "restore") {
 			return err
 		}
-		o, _, err := oncall.LoadOperator(&cfg, secret.LoadParty)
+		o, _, err := oncall.LoadOperator(&cfg, secret.LoadPartyClearOrSealed)
 		if err != nil {
 			return err
 		}
@@ -133,7 +134,7 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		}
 		if err = errors.Join(err, report.Doubt); err == nil && verb == "export" {
 			if err = backup.EndDoubt(args[0]); err == nil && !offline {
-				markBackup(cmd, cfg.DataDir)
+				markBackup(cmd, cfg.DataDir, args[0])
 			}
 		}
 		return err
@@ -142,7 +143,11 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 }
 
 // markBackup lets the party's metrics tell of a backup, which is whole whatever comes of that.
-func markBackup(cmd *cobra.Command, dataDir string) {
+func markBackup(cmd *cobra.Command, dataDir, dir string) {
+	if !disk.Apart(dir, filepath.Join(dataDir, store.Growing[0])) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "the backup is on the keys' own device, so it does not count; once it is copied off this host, touch %s\n", filepath.Join(dataDir, backup.MarkName))
+		return
+	}
 	give := func(f *os.File) { _ = f.Chown(audit.OwnerOf(dataDir), -1) } // in case root is exporting
 	if err := disk.WriteFileAs(filepath.Join(dataDir, backup.MarkName), nil, give); err != nil {
 		fmt.Fprintf(cmd.ErrOrStderr(), "the backup is whole, but the party cannot be told, so it may be called overdue: %v\n", err)

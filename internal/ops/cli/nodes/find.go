@@ -45,8 +45,8 @@ With --events there is a row for each key, and "parties" says who recorded it:
   - policy: every party, when it learns of a version. That operator's own party adds
     each entry that the version has or drops.
 
-A party with a new or old disk records the policies again. To see the events of a
-child's parent too, give --key PARENT --path PATH.
+A party with a new or old disk records the policies again. To see the events of the
+keys above a child too, give --key PARENT --path PATH.
 
 A row has the time, client, coordinator, signers, key, path, derived address, message
 hash and request ID.
@@ -102,6 +102,9 @@ It also says up to what time each cell's exports go.`,
 		table := found.Table()
 		if table.Len == 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), "nothing in these exports matches")
+		}
+		if query.Events && query.Address != nil && query.Path == "" {
+			fmt.Fprintln(cmd.ErrOrStderr(), "an address does not say which keys are above it; for their freezes and other events, give --key and --path")
 		}
 		for _, cell := range slices.Sorted(maps.Keys(found.Ends)) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "cell %d's exports may lack what happened after %s\n", cell, found.Ends[cell].Format(time.RFC3339Nano))
