@@ -68,6 +68,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### The balancer and deployment (`deploy`)
 
+- [Under systemd, a party did not start while its backup storage was down](party-needs-its-backup-storage.md)
+- [Running `install.sh` again undid edits to the units](install-again-undoes-edits-to-units.md)
 - [Abandoned runs are still dealt, faster than a party can deal them](abandoned-runs-are-still-dealt.md)
 - [With three parties down, one outbid request holds up its whole batch](outbid-row-holds-up-its-batch.md)
 - [A fork that stays linked is never shown what its twin has gained](linked-fork-is-never-compared-again.md)
@@ -280,6 +282,11 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Audit (`ops/audit`, `party/journal`)
 
+- [`audit find --path m/0/5/tr` said that nothing was signed](audit-denies-signature-for-misspelt-path.md)
+- [`audit find --events` said that a frozen Bitcoin address was never frozen](audit-hides-freeze-of-bitcoin-address.md)
+- [The audit dated a signature inside a freeze that had held](audit-dates-signature-inside-freeze.md)
+- [An export on the party's own device counted as a safe copy](export-on-own-device-counts-as-safe.md)
+- [A trial audit export let the party delete its records](trial-export-lets-party-delete-its-audit.md)
 - [After a succession, `audit verify` called every sound old export bad](audit-accuses-old-epoch.md)
 - [One `audit export` as root stopped the timer's exports for good](audit-export-by-root-stops-timer.md)
 - [`audit export` signed an empty export while the journal's volume was away](audit-export-without-journal-volume.md)
@@ -334,6 +341,14 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Succession, import and export (`keys/succession`, `keys/importing`, `keys/export`)
 
+- [`succession finish` could not be repeated once it had destroyed a `--destroy` file](finish-cannot-be-repeated.md)
+- [The refresh's check could not export with a clear secret beside a sealed one](check-cannot-export-clear-and-sealed.md)
+- [`succession check` failed while clients made keys](check-fails-while-keys-are-made.md)
+- [A refresh broke the old party on a host that also had a coordinator](refresh-breaks-party-beside-coordinator.md)
+- [An old party that copied signatures began the wait to retire again](restart-begins-the-wait-to-retire-again.md)
+- [A successor took a removed cell's number](successor-takes-removed-cells-number.md)
+- [A second `party pin` ignored `--like` in silence](second-pin-ignores-like.md)
+- [A killed `keys export receive` left shares in the clear](killed-receive-leaves-shares.md)
 - [`policy await` waited for a retired epoch, and gave no way forward](await-asks-retired-epoch.md)
 - [`policy await` confirmed a revocation while another epoch could still sign](await-ignores-other-epoch.md)
 - [`policy await` left the old epoch out once a retirement was signed](await-trusts-undelivered-retirement.md)

@@ -328,6 +328,8 @@ func TestAnExportFailsOnlyForRecordsThatItKnowsToBeUnexported(t *testing.T) {
 	expect(saved, false, "", "--out", fresh(), "--after", whole)
 	expect(saved, true, "has a gap", "--out", fresh(), "--after", early)
 	expect(saved, true, "has a gap", "--dir", fresh())
+	c.Must(os.WriteFile(filepath.Join(saved.DataDir, journal.MarkName), append(journal.Mark{Segment: 1}.Text(), "/trial"...), 0o600))
+	expect(saved, true, "has a gap", "--dir", fresh(), "--regular")
 	expect(unsaved, true, "has a gap", "--out", fresh())
 	if alone, both := verdict.Gaps(c.auditReport(rest).Unproven), verdict.Gaps(c.auditReport(whole, rest).Unproven); alone == nil || both != nil {
 		t.Errorf("without the earlier export: %v; with it: %v", alone, both)

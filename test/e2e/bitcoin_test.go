@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/testing/harness/solver"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
@@ -148,6 +149,17 @@ func TestStoppingABitcoinKeyStopsAllBeneathIt(t *testing.T) {
 		t.Errorf("a stored signature beneath the disabled key: %v", err)
 	}
 	c.signsTaproot(c.api, key.ID, "3/tr", "3/40/tr")
+
+	c.Stop(c.Parties...)
+	exports := c.exportAll()
+	output, err := service.SigningKey(frost.BIP445, ident.Key(key.ID), "1/5/tr")
+	c.Must(err)
+	for _, flags := range [][]string{{"--key", output.String()}, {"--key", key.ID.String(), "--path", "1/5/7/tr"}} {
+		if found := c.find(exports, "event path", append(flags, "--events")...); !slices.Contains(found, "freeze 1/5") {
+			t.Errorf("the events of %q are %q", flags, found)
+		}
+	}
+	c.awaitOutput(false, "no signer takes that path", 1, append([]string{"audit", "find", "--manifest", c.ManifestPath(), "--path", "m/3/tr"}, exports...)...)
 }
 
 func TestBitcoinKeysOutlastLostDisksAndASuccession(t *testing.T) {

@@ -235,6 +235,13 @@ func TestTheRetirementCheckTakesAClearSecretBesideASealedOne(t *testing.T) {
 	if out, _ := check.CombinedOutput(); !strings.Contains(string(out), "ok       the successor undoes no change") {
 		t.Errorf("the check prints:\n%s", out)
 	}
+	for _, export := range [][]string{{"audit", "export", "--out", c.file("audit")}, {"backup", "export", "--offline", c.file("backup")}} {
+		cmd := exec.CommandContext(t.Context(), testcluster.Binary(t), append(export, "--config", c.Party(1).Config)...)
+		cmd.Env = check.Env
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Errorf("the check's %s export of the old party: %v: %s", export[0], err, out)
+		}
+	}
 }
 
 func TestANewCellThatIsFilledByARestoreWaitsForAnOlderOne(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/ops/retire"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -269,6 +270,39 @@ func TestTheRetirementCheckNamesWhatIsMissing(t *testing.T) {
 	check("0s")
 	c.Must(os.WriteFile(file("keys"), []byte(run("backup", "list", "--config", c.Party(1).Config, file("old"))[:65]+"\n"+ident.Key{1}.String()), 0o600))
 	check("0s", "it has the 2 keys")
+}
+
+func TestAnOldPartyCarriesOnWithAManifestThatItSharesWithACoordinator(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	next := c.successor(twoOfThree(1))
+	c.handOver(next)
+	c.MoveTo(next.Cluster, c.Coordinators...)
+	c.Restart(c.Party(1))
+	c.AwaitReady(c.Party(1))
+	c.does("audit", "export", "--config", c.Party(1).Config, "--out", c.file("audit"))
+	c.does("doctor", "--offline", "--config", c.Party(1).Config)
+	c.awaitOutput(true, "it has a successor", 1, "backup", "export", "--config", c.Party(1).Config, c.file("backup"))
+}
+
+func TestTheRetirementCheckDoesNotMissKeysThatAreMadeMeanwhile(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	c.handOver(next)
+	c.MoveTo(next.Cluster, c.Coordinators...)
+	c.awaitMove(c.api)
+	made, backup := 0, c.file("backup")
+	evidence := retire.Evidence{Config: next.Party(1).Config, Export: func(x *retire.Evidence) error {
+		x.Backup = backup
+		c.awaitOutput(true, "that is all", 1, "backup", "export", "--config", x.Config, x.Backup)
+		made++
+		c.awaitOutput(true, "later", 1, "keys", "create", fmt.Sprint("later-", made))
+		return nil
+	}}
+	c.Await(func() error {
+		items, err := retire.Check(t.Context(), evidence, time.Now())
+		c.Must(err)
+		return items[slices.IndexFunc(items, func(item retire.Item) bool { return strings.HasPrefix(item.Claim, "the new backup") })].Missing
+	})
 }
 
 // Whoever has a retired epoch's secrets must not be able to plant keys, whatever manifest the hosts supply.

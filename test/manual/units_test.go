@@ -1,12 +1,15 @@
 package manual_test
 
 import (
+	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"keelway.example/oncesig/internal/testing/manual"
 )
@@ -109,4 +112,48 @@ func TestThePartysUnitAwaitsEachDirectoryOfItsData(t *testing.T) {
 			t.Errorf("the unit does not wait for %s", dir[1])
 		}
 	}
+}
+
+// StateDirectory, like RequiresMountsFor, keeps a unit from starting while that storage is down.
+func TestAPartyNeedsNoStorageOfItsExports(t *testing.T) {
+	t.Chdir("../..")
+	if unit := prose(t, "deploy/oncesig-party.service"); regexp.MustCompile(`oncesig-(audit|backup)`).MatchString(unit) {
+		t.Error("the party's unit names a directory of its exports")
+	}
+}
+
+func TestInstallingAgainUndoesNoEdit(t *testing.T) {
+	root := t.TempDir()
+	text, err := os.ReadFile("../../deploy/install.sh")
+	if err != nil {
+		t.Fatal(err)
+	}
+	supplied, installed := root+"/oncesig-coordinator.service", root+"/etc/systemd/system/oncesig-coordinator.service"
+	stub := &fstest.MapFile{Data: []byte("#!/bin/sh\n"), Mode: 0o755}
+	err = os.CopyFS(root, fstest.MapFS{
+		"install.sh":         {Data: []byte(strings.ReplaceAll(string(text), "/etc/", root+"/etc/"))},
+		"etc/systemd/system": {Mode: fs.ModeDir}, "etc/oncesig/manifest.toml": {}, "etc/oncesig/coordinator.toml": {},
+		"bin/id": stub, "bin/chgrp": stub, "bin/systemctl": stub,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("PATH", root+"/bin:"+os.Getenv("PATH"))
+	write := func(path, text string) {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	install := func(release, want string, fails bool) {
+		t.Helper()
+		write(supplied, release+"\n")
+		out, err := exec.CommandContext(t.Context(), "sh", root+"/install.sh", "coordinator").CombinedOutput()
+		if got := prose(t, installed); !strings.HasPrefix(got, want) || (err != nil) != fails || strings.Contains(string(out), installed) != fails {
+			t.Fatalf("release %s leaves %q, and ends with %v: %s", release, got, err, out)
+		}
+	}
+	install("first", "first", false)
+	install("second", "second", false)
+	write(installed, "edited "+prose(t, installed))
+	install("second", "edited", true)
 }

@@ -101,10 +101,11 @@ check_units() {
 
 # exports INSTANCE DIRECTORY runs an export unit twice, around a signature.
 exports() {
+	mount -t tmpfs -o "mode=700,uid=$(stat -c %u "$2")" exports "$2"
 	holds "the audit is exported" systemctl start "oncesig-audit-export$1"
 	holds "the cluster signs" signs
 	holds "the next export carries on" systemctl start "oncesig-audit-export$1"
-	holds "the party heard of it" fails journal_has "oncesig-audit-export$1" 'cannot be told\|keeps these records\|no longer holds'
+	holds "the party heard of it" fails journal_has "oncesig-audit-export$1" 'cannot be told\|keeps these records\|own device\|no longer holds'
 	holds "the exports verify" oncesig audit verify --manifest /etc/oncesig/manifest.toml "$2"
 }
 

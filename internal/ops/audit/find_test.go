@@ -268,12 +268,13 @@ func TestARowHasTheTimeOfTheAttemptThatSigned(t *testing.T) {
 	for p := range (ident.Cluster{Parties: 4}).Everyone().All() {
 		refused := &journal.Entry{Claim: ident.Digest{99}, Signers: 0b1111, Nonces: ident.Span{Block: ident.Block{Party: p}}, Items: []journal.Item{{Subject: wire.Subject{Name: "a"}}}}
 		w.parties[p].journal.Append(refused, func(uint64, error) {})
-		w.parties[p].host.Advance(time.Minute)
+		w.parties[p].host.Run()
 	}
-	thawed := w.parties[1].disk.Time().Add(-time.Second)
+	time.Sleep(2 * time.Millisecond)
+	thawed := time.Now().Truncate(time.Millisecond)
 	w.sign(spend{names: []string{"a"}})
 	paths := w.exportAll()
-	w.expectRows(rows.Query{Until: thawed.Add(time.Second / 2)}, paths, "state")
+	w.expectRows(rows.Query{Until: thawed}, paths, "state")
 	found, _, err := audit.Find(t.Context(), cluster.Manifest, paths, rows.Query{})
 	if row := must(found, err).Table().Row(0); must(time.Parse(rows.TimeLayout, row[0].(string))).Before(thawed) {
 		t.Errorf("it was signed after %v, and its row is %v", thawed, row)
