@@ -13,6 +13,7 @@ func (p *Party) unstored() []status.Gap {
 		p.freezes.Unstored(),
 		p.policies.unstored(),
 		p.unstoredSignatures(),
+		p.marks.Unstored(),
 		refused(status.AuditRecords, p.journal.Err()),
 	)
 }

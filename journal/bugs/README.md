@@ -4,6 +4,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
+- [Marks that are made after a handover reach the successor only through a coordinator that both epochs list](marks-after-handover-need-a-carrier.md)
 - [`SignJob` signs again after `sqlstore`'s database goes back to a snapshot in place](sqlstore-restored-in-place-signs-again.md)
 - [An ID that ran out of time under narrowed ballots stays in doubt if parties then restart](lapsed-ballots-leave-doubt.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
@@ -154,6 +155,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Jobs (`node/jobs`)
 
+- [A party that returned with 256 old marks dropped the newest, and counted as level](returning-party-drops-newest-mark.md)
+- [A successor with new coordinators never got the marks](successor-never-gets-the-marks.md)
+- [With two distant cells, two primaries each signed a job](distant-cells-let-two-primaries-sign.md)
 - [`jobs accept-loss` dropped intact jobs of a damaged 0.6.0 file](accept-loss-drops-intact-old-jobs.md)
 - [After a clock had gone back, `jobs accept-loss` did not bring jobs back](accept-loss-trusts-the-clock.md)
 - [A cold snapshot that started at a new address signed lost jobs again](cold-snapshot-at-new-address-signs-again.md)

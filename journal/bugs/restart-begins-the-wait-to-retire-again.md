@@ -6,10 +6,10 @@
 
 **Cause.** Nearly any file under `results/` counted as a signature.
 
-**Fix.** Only the party's own logs count.
+**Fix.** It goes by the journal's last claim, and by the files only where there is none. Leaving out the copies' files was tried first, and failed: a start also writes the party's own log, from the write-ahead log.
 
 **Cost.** None.
 
-**Test.** `TestCopyingSignaturesIsNotSigning` in `internal/ops/retire`.
+**Test.** `TestTheRetirementCheckNamesWhatIsMissing` in `test/e2e`.
 
 State: fixed

@@ -267,6 +267,9 @@ func TestTheRetirementCheckNamesWhatIsMissing(t *testing.T) {
 	c.Must(os.Remove(file("audit")))
 	run("audit", "export", "--config", c.Party(1).Config, "--out", file("audit"))
 	check("1h", "the old party's results")
+	copied := time.Now().Add(24 * time.Hour) // a write that is no signature, as of a copy
+	c.Must(os.WriteFile(filepath.Join(c.Party(1).DataDir, "results", "copy"), nil, 0o600))
+	c.Must(os.Chtimes(filepath.Join(c.Party(1).DataDir, "results", "copy"), copied, copied))
 	check("0s")
 	c.Must(os.WriteFile(file("keys"), []byte(run("backup", "list", "--config", c.Party(1).Config, file("old"))[:65]+"\n"+ident.Key{1}.String()), 0o600))
 	check("0s", "it has the 2 keys")

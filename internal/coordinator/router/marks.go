@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/marking"
@@ -11,8 +12,8 @@ import (
 	"keelway.example/oncesig/internal/trust/mark"
 )
 
-// homeWait is how long a poll about marks prefers the cell that gets new IDs. Gateways that share it then share a party.
-const homeWait = 150 * time.Millisecond
+// anchorWait is how much longer than usual a poll waits for the lowest cell that can sign. Any two gateways that get its answer share a party.
+const anchorWait = 150 * time.Millisecond
 
 // ShowMarks shows a store's marks to every cell of every epoch, and returns once one has witnessed them (rule 40).
 // The gateway has heard that cell's lists by then, and hears the others' when they come.
@@ -22,9 +23,13 @@ func (e *Epochs) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark
 		no   *service.Refusal
 	}
 	var cells []*cell
-	chain := e.chain.Load()
-	for _, x := range chain.epochs {
+	for _, x := range slices.Backward(e.chain.Load().epochs) {
 		cells = append(cells, x.view.Load().listed()...)
+	}
+	var anchor *cell
+	var impatient <-chan time.Time
+	if i := slices.IndexFunc(cells, (*cell).able); i >= 0 {
+		anchor, impatient = cells[i], time.After(cells[i].machine.Marking().Usual()+anchorWait)
 	}
 	verdicts := make(chan verdict, len(cells))
 	for _, c := range cells {
@@ -33,17 +38,17 @@ func (e *Epochs) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark
 		})
 	}
 	var refusal *service.Refusal
-	home, witnessed, impatient := chain.stamping.view.Load().serving(), false, time.After(homeWait)
-	for left := len(cells); left > 0 && (home != nil || !witnessed); {
+	witnessed := false
+	for left := len(cells); left > 0 && (anchor != nil || !witnessed); {
 		select {
 		case v := <-verdicts:
 			left--
 			witnessed, refusal = witnessed || v.no == nil, cmp.Or(refusal, v.no)
-			if v.cell == home {
-				home = nil
+			if v.cell == anchor {
+				anchor = nil
 			}
 		case <-impatient:
-			home = nil
+			anchor = nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}

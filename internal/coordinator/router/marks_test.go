@@ -34,11 +34,11 @@ func (able) Ready() bool { return true }
 func (able) Hung() bool  { return false }
 
 // linkedEpochs returns the cells too, with the newest epoch's first.
-func linkedEpochs(m *manifest.Manifest) (e *Epochs, cells []*cell) {
+func linkedEpochs(m *manifest.Manifest, number uint16) (e *Epochs, cells []*cell) {
 	open := func(ident.Peer, *manifest.Manifest) Station {
 		return scripted{unlinked{hosttest.New(1)}, new(sync.Mutex)}
 	}
-	e = NewEpochs(Config{Number: 1, Open: open, Log: slog.New(slog.DiscardHandler)})
+	e = NewEpochs(Config{Number: number, Open: open, Log: slog.New(slog.DiscardHandler)})
 	e.Adopt(m)
 	for _, x := range e.chain.Load().epochs {
 		v := x.view.Load()
@@ -73,7 +73,7 @@ func answerAll[M wire.Message](c *cell, reply func(M) wire.Message) (asked int) 
 
 func TestAnEarlierEpochsMarksAreCarriedToItsSuccessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, cells := linkedEpochs(successorOf(t, fixture.Seeded(1)).Manifest)
+		_, cells := linkedEpochs(successorOf(t, fixture.Seeded(1)).Manifest, 1)
 		cells[0].Station.(scripted).Advance(2 * time.Second) // for which it awaits the old epoch's freezes
 		cells[1].Station.(scripted).Advance(time.Second / 2)
 		answerAll(cells[1], func(*wire.FetchMarks) wire.Message { return &wire.MarkCopy{Upto: 1, Marks: make([]wire.KeptMark, 1)} })
@@ -83,7 +83,7 @@ func TestAnEarlierEpochsMarksAreCarriedToItsSuccessor(t *testing.T) {
 	})
 }
 
-func TestMarksGoToEveryCellAndWaitAWhileForTheHomeCell(t *testing.T) {
+func TestMarksGoToEveryCellAndWaitAWhileForTheLowest(t *testing.T) {
 	two := fixture.Seeded(1)
 	if err := two.Revise(func(c *manifest.Contents) {
 		c.Cells = append(c.Cells, manifest.Cell{Number: 1, Addresses: []string{"a:1", "a:2", "a:3", "a:4", "a:5", "a:6", "a:7"}})
@@ -93,22 +93,28 @@ func TestMarksGoToEveryCellAndWaitAWhileForTheHomeCell(t *testing.T) {
 	synced := func(m *wire.ShowMarks) wire.Message {
 		return &wire.MarksKept{Ticket: m.Ticket, Keeping: wire.MarksSynced}
 	}
-	for _, homeAnswers := range []bool{true, false} {
+	for number := range uint16(2) { // whose homes differ
 		synctest.Test(t, func(t *testing.T) {
-			e, cells := linkedEpochs(two.Manifest)
-			ended := make(chan error, 1)
-			go func() {
-				ended <- e.ShowMarks(t.Context(), &marking.Gateway{Key: mark.NewKey("ours"), Hear: func([]mark.Tagged) {}}, nil)
-			}()
-			if answerAll(cells[1], synced) == 0 || len(ended) > 0 {
-				t.Fatal("the other cell was not asked, or was enough at once")
-			}
-			began := time.Now()
-			if homeAnswers {
-				answerAll(cells[0], synced)
-			}
-			if err := <-ended; err != nil || homeAnswers == (time.Since(began) == homeWait) {
-				t.Errorf("after %v: %v", time.Since(began), err)
+			e, cells := linkedEpochs(two.Manifest, number+1)
+			const far = 300 * time.Millisecond
+			for _, lowestAnswers := range []bool{true, true, false} {
+				ended := make(chan error, 1)
+				go func() {
+					ended <- e.ShowMarks(t.Context(), &marking.Gateway{Key: mark.NewKey("ours"), Hear: func([]mark.Tagged) {}}, nil)
+				}()
+				began, asked := time.Now(), answerAll(cells[1], synced)
+				time.Sleep(far)
+				if cells[0].Step(func() { cells[0].Station.(scripted).Advance(far) }); asked == 0 || len(ended) > 0 {
+					t.Fatal("the other cell was not asked, or was enough at once")
+				}
+				want := far + anchorWait
+				if lowestAnswers {
+					answerAll(cells[0], synced)
+					want = far
+				}
+				if err := <-ended; err != nil || time.Since(began) != want {
+					t.Errorf("after %v: %v", time.Since(began), err)
+				}
 			}
 		})
 	}

@@ -20,6 +20,7 @@ type calls struct {
 	links []ident.Peer
 	open  ask.Book[*call]
 	wait  time.Duration
+	marks wire.MarkCopy // the last page that was asked for
 }
 
 type call struct {
@@ -70,7 +71,20 @@ func (c *calls) Receive(from ident.Peer, m wire.Message) {
 		c.settle(from, m)
 	case *wire.RunReply:
 		c.settle(from, &wire.HandoverReply{RunReply: *m})
+	case *wire.MarkCopy:
+		if c.open[m.Ticket] != nil {
+			c.marks = *m
+		}
+		c.settle(from, doneWith(m.Ticket))
+	case *wire.MarksKept:
+		if m.Keeping != wire.MarksHeld { // an overflow is some old node's flood, which must not stop the handover
+			c.settle(from, doneWith(m.Ticket))
+		}
 	}
+}
+
+func doneWith(t wire.Ticket) *wire.HandoverReply {
+	return &wire.HandoverReply{RunReply: wire.RunReply{Ticket: t, Verdict: wire.KeyDone}}
 }
 
 // refusal says why a party did not do as asked, or nothing if it did.

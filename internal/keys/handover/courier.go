@@ -10,7 +10,7 @@
 //     party checks, stores and certifies those as it does new keys.
 //  3. The old parties check that no new policy allows what four old policies forbid, and then sign the
 //     hash of all their keys. Each must have caught up with every peer but those that are named as lost.
-//  4. Given four such signatures on the keys that they hold, the new parties certify a last
+//  4. Given the job stores' marks, and four such signatures on the keys that they hold, the new parties certify a last
 //     transcript, with no keys. Its certificate ends the handover, and a retirement must carry it.
 //
 // That transcript also holds back the labels of old runs that could not be finished. Calls for those
@@ -323,14 +323,18 @@ func (p *pass) work() {
 	case p.ended == 0 && p.endorsers() < p.old.Threshold:
 		p.vet(0)
 	case p.counted < len(p.receivers):
-		p.confirm(func(t wire.Ticket) wire.Message {
-			m := p.closing
-			m.Ticket = t
-			return &m
-		}, p.again, p.begin)
+		p.carryMarks(p.agreeing, 0, p.close)
 	default:
-		p.end()
+		p.carryMarks(p.agreeing, 0, p.end)
 	}
+}
+
+func (p *pass) close() {
+	p.confirm(func(t wire.Ticket) wire.Message {
+		m := p.closing
+		m.Ticket = t
+		return &m
+	}, p.again, p.begin)
 }
 
 // end waits for any freezes that the old parties have regained since they signed the estate.

@@ -19,9 +19,10 @@ type epochs struct {
 	ended  bool
 	listed int // the furthest that any list has come
 	dealt  int // runs
+	marks  int // that were delivered before the end
 }
 
-func (e *epochs) answer(m wire.Message) *wire.HandoverReply {
+func (e *epochs) answer(m wire.Message) wire.Message {
 	r := &wire.HandoverReply{Estate: dkg.Estate{Keys: len(e.deals)}, Whole: true, Ended: e.ended}
 	r.Endorsement[0] = 1
 	switch m := m.(type) {
@@ -44,6 +45,13 @@ func (e *epochs) answer(m wire.Message) *wire.HandoverReply {
 			}
 			*deals++
 		}
+	case *wire.FetchMarks:
+		return &wire.MarkCopy{Ticket: m.Ticket, Upto: m.After + 1, More: m.After == 0, Marks: make([]wire.KeptMark, 1)}
+	case *wire.MarkCopy:
+		if !e.ended {
+			e.marks += len(m.Marks)
+		}
+		return &wire.MarksKept{Ticket: m.Ticket, Keeping: wire.MarksSynced}
 	case *wire.Inherit:
 		r.Ticket = m.Ticket
 	case *wire.Certify:
@@ -93,6 +101,9 @@ func TestALongListIsHandedOverPartByPart(t *testing.T) {
 		if parties.listed-parties.dealt > listedAtOnce || c.Progress().Handed < before || c.Progress().Handed > parties.dealt {
 			t.Fatalf("%d runs are listed and %d dealt, and the progress went from %d to %+v", parties.listed, parties.dealt, before, c.Progress())
 		}
+	}
+	if parties.marks < 2*c.old.Threshold*c.next.Parties {
+		t.Errorf("the new parties got %d marks before the end", parties.marks)
 	}
 	for run, deals := range parties.deals {
 		if deals != c.old.Threshold {

@@ -104,7 +104,7 @@ func (b *bridge) LinkUp(peer ident.Peer)   { b.Step(func() { b.courier.LinkUp(pe
 func (b *bridge) LinkDown(peer ident.Peer) { b.Step(func() { b.courier.LinkDown(peer) }) }
 
 func (b *bridge) Receive(from ident.Peer, m wire.Message) {
-	if m.Type().AboutKeys() || m.Type() == wire.TypeListing {
+	if t := m.Type(); t.AboutKeys() || t == wire.TypeListing || t == wire.TypeMarkCopy || t == wire.TypeMarksKept {
 		b.Step(func() { b.courier.Receive(from, m) })
 	}
 }

@@ -93,7 +93,8 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 		return Exported{}, err
 	}
 	hash := sha256.New()
-	x := &exporter{Source: src, box: seal.NewBox(src.Secret.Sealing(), src.Secret.Number, src.Cell), out: newWriter(io.MultiWriter(w, hash))}
+	x := newExporter(src)
+	x.out = newWriter(io.MultiWriter(w, hash))
 	number, release := src.takeNumber()
 	defer release()
 	x.First = number == 1
@@ -173,6 +174,10 @@ type exporter struct {
 
 	exported, after uint64 // the segment in which the last export ended, and the groups that it had
 	trimmed         bool   // that segment is gone
+}
+
+func newExporter(src Source) *exporter {
+	return &exporter{Source: src, box: seal.NewBox(src.Secret.Sealing(), src.Secret.Number, src.Cell)}
 }
 
 // logFiles is a wal.Source for a data directory.

@@ -15,7 +15,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +27,7 @@ import (
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -313,15 +313,18 @@ func (s *side) exported(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	source := audit.Source{Secret: s.Secret, Cell: s.Cell, DataDir: s.cfg.DataDir, Copy: true}
-	rest, err := audit.Export(ctx, io.Discard, source, audit.Options{After: cursor})
+	rest, err := audit.Export(ctx, io.Discard, s.source(), audit.Options{After: cursor})
 	if err == nil && (rest.Restarted || rest.Groups > cursor.Overlap()) {
 		err = errors.New("its journal goes on after that export; run `oncesig audit export` again")
 	}
 	return err
 }
 
-// quiet goes by the last write to the results. The journal also grows with each operator's change of policy.
+func (s *side) source() audit.Source {
+	return audit.Source{Secret: s.Secret, Cell: s.Cell, DataDir: s.cfg.DataDir, Copy: true}
+}
+
+// quiet goes by the journal's last claim. Without one it goes by the last write to the results, which may only have been a copy.
 func (s *side) quiet(keep *time.Duration, now time.Time) error {
 	if keep == nil {
 		keep = new(cmp.Or(s.cfg.Retention.Duration, party.DefaultTuning(config.DefaultPool).Retention))
@@ -329,6 +332,11 @@ func (s *side) quiet(keep *time.Duration, now time.Time) error {
 	var last write
 	if err := cmp.Or(disk.CheckVolume(s.cfg.DataDir, s.cfg.VolumeNote()), disk.CheckMounts(s.cfg.DataDir, results.Dir), s.seek(&last, results.Dir, 0)); err != nil {
 		return fmt.Errorf("when it last signed cannot be told: %w", err)
+	}
+	if at, err := audit.LastClaim(s.source()); err != nil {
+		return fmt.Errorf("when it last signed cannot be told: %w", err)
+	} else if !at.IsZero() {
+		last = write{"its journal", at}
 	}
 	if until := last.at.Add(*keep); until.After(now) {
 		return fmt.Errorf("it last signed at %s, by %s, so wait until %s; every coordinator must have the successor's manifest",
@@ -358,7 +366,7 @@ func (s *side) seek(last *write, name string, depth int) error {
 	case err != nil:
 		return err
 	case !info.IsDir():
-		if signedInto(name) && info.ModTime().After(last.at) {
+		if !upkeep(name) && info.ModTime().After(last.at) {
 			*last = write{name, info.ModTime()}
 		}
 		return nil
@@ -372,10 +380,7 @@ func (s *side) seek(last *write, name string, depth int) error {
 	return err
 }
 
-// copiedLog is in the name of a log of results that were copied from a peer.
-var copiedLog = regexp.MustCompile(`\.v\d+-[1-9]`)
-
-// signedInto reports whether a party writes that file only as it signs.
-func signedInto(name string) bool {
-	return filepath.Ext(name) == ".log" && !copiedLog.MatchString(filepath.Base(name))
+// upkeep reports whether a party writes that file while it signs nothing.
+func upkeep(name string) bool {
+	return filepath.Base(name) == space.Anchor || filepath.Ext(name) == ".age" || filepath.Ext(name) == ".idx"
 }

@@ -11,7 +11,9 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/disk"
+	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
 func TestAListIsComparedWithWhatIsHeld(t *testing.T) {
@@ -40,19 +42,6 @@ func TestAListIsComparedWithWhatIsHeld(t *testing.T) {
 	}
 }
 
-func TestCopyingSignaturesIsNotSigning(t *testing.T) {
-	for name, signed := range map[string]bool{"vouched": false, "a1.v3-4-5dc0.log": false, "a1.v3-4-5dc0.msg": false, "a1.v3.log": true} {
-		s := new(side)
-		s.cfg.DataDir = t.TempDir()
-		if err := os.CopyFS(s.cfg.DataDir, fstest.MapFS{"results/" + name: {}}); err != nil {
-			t.Fatal(err)
-		}
-		if err := s.quiet(new(time.Hour), time.Now()); (err != nil) != signed {
-			t.Errorf("with %s: %v", name, err)
-		}
-	}
-}
-
 func TestARecentSignatureIsSeenThroughLinks(t *testing.T) {
 	must := func(errs ...error) {
 		t.Helper()
@@ -61,7 +50,7 @@ func TestARecentSignatureIsSeenThroughLinks(t *testing.T) {
 		}
 	}
 	for _, link := range []string{"results", "results/1.log"} {
-		s, volume, keep := new(side), t.TempDir(), time.Hour
+		s, volume, keep := newSide(), t.TempDir(), time.Hour
 		s.cfg.DataDir = t.TempDir()
 		file, target := filepath.Join(volume, "1.log"), volume
 		if filepath.Ext(link) != "" {
@@ -103,7 +92,7 @@ func TestAnOldKeyMayHaveLostItsLabelButNotGainedAnother(t *testing.T) {
 }
 
 func TestAWriteToTheJournalIsNoSignature(t *testing.T) {
-	s := new(side)
+	s := newSide()
 	s.cfg.DataDir = t.TempDir()
 	if err := os.CopyFS(s.cfg.DataDir, fstest.MapFS{"journal/1.log": {}}); err != nil {
 		t.Fatal(err)
@@ -118,3 +107,5 @@ func TestAWriteToTheJournalIsNoSignature(t *testing.T) {
 		t.Errorf("without the volume of results: %v", err)
 	}
 }
+
+func newSide() *side { return &side{Operator: backup.Operator{Secret: fixture.Seeded(1).Parties[0]}} }

@@ -43,7 +43,7 @@ func (k *Keeper) read() {
 		name := dir + "/" + f.Name
 		_, err := new(pages.Reader).Scan(k.Log.Disk(), k.file(name), f.Size, 0, func(_ int64, text []byte) error {
 			if e := (entry{}); codec.Decode(text, e.fields) == nil {
-				k.list.add(e)
+				k.list.catchUp(e)
 			}
 			return nil
 		})

@@ -50,7 +50,7 @@ func (es entries) without(e *entry) entries {
 	return slices.Delete(es, i, i+1)
 }
 
-// list is the marks of all stores. It drops one only for another that implies it, never to make room.
+// list is the marks of all stores. It drops one only for another that implies it, or in [list.catchUp].
 type list struct {
 	order    entries
 	stores   map[mark.Store]entries
@@ -90,6 +90,24 @@ func (l *list) add(e entry) bool {
 	l.stores[e.Store], l.byWriter[writerKey{e.Store, e.Writer}], l.order = append(l.stores[e.Store], &e), &e, append(l.order, &e)
 	l.charge(&e, 1)
 	return true
+}
+
+// catchUp is add for a mark from another party. One that has been away has marks which are implied by others that it will
+// never see, so a full store's oldest gives way to a later one. Only the store's key can sign for a time.
+func (l *list) catchUp(e entry) bool {
+	if l.add(e) {
+		return true
+	}
+	if len(l.stores[e.Store]) < wire.MaxStoreMarks {
+		return false
+	}
+	oldest := slices.MinFunc(l.stores[e.Store], func(a, b *entry) int { return cmp.Compare(a.Time, b.Time) })
+	if oldest.Time >= e.Time {
+		return false
+	}
+	l.remove(oldest)
+	e.Account, e.hearsay = oldest.Account, oldest.hearsay
+	return l.add(e)
 }
 
 func (l *list) remove(e *entry) {

@@ -2,7 +2,7 @@
 // answers each with those of that store that are new to it. It compares none, and never reads a store.
 //
 // Marks are signed state (rule 27). A party fetches its peers' and its twins' every second, and answers
-// no gateway until it has had the lists of t-1 peers. One that has never heard of a mark or a gateway sends nothing.
+// no gateway until it has had the lists of t-1 peers, and of any twin that is linked by then. One that has never heard of a mark or a gateway sends nothing.
 //
 // The files, in a party's data directory, are written through its log, so that marks share the syncs of claims and signatures:
 //
@@ -17,6 +17,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/wal"
+	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/mark"
 )
@@ -53,15 +54,24 @@ type Keeper struct {
 	awake  bool
 	tendAt time.Duration
 	links  []*link
-	heard  ident.PartySet // the peers whose whole lists it has had
+	// lacks has an entry for each peer whose whole list it has had: the stores for whose marks it has had no room.
+	lacks    map[ident.Party]stores
+	informed bool
 
 	sharing, awaiting bool // a timer is set for shareFor, or for lateDisk
 }
+
+// stores is a set that may have too many.
+type stores uint64
+
+func setOf(s mark.Store) stores { return 1 << (s[0] % 64) }
 
 type link struct {
 	ident.Peer
 	checks  int
 	fetched uint64      // of a party, the place up to which its list has been taken
+	dropped stores      // of which some marks up to there did not fit
+	whole   bool        // its list has been read to the end
 	opened  *mark.Store // whose password a coordinator has last given
 	waiting []question
 }
@@ -76,7 +86,7 @@ type question struct {
 
 // Open reads the list. It blocks.
 func Open(cfg Config) *Keeper {
-	k := &Keeper{Config: cfg, list: newList()}
+	k := &Keeper{Config: cfg, list: newList(), lacks: map[ident.Party]stores{}}
 	k.writer = k.Log.Join(wal.Owner{Dir: dir, Take: k.takeUnsaved, Changed: k.save, Overwritten: func(string) {}})
 	k.read()
 	k.awake = k.list.last > 0
@@ -94,6 +104,7 @@ func (k *Keeper) LinkUp(peer ident.Peer) {
 // LinkDown forgets it.
 func (k *Keeper) LinkDown(peer ident.Peer) {
 	k.links = slices.DeleteFunc(k.links, func(l *link) bool { return l.Peer == peer })
+	k.inform()
 }
 
 // Tick must be called several times a second.
@@ -133,7 +144,7 @@ func (k *Keeper) Receive(from ident.Peer, message wire.Message) bool {
 	case *wire.ShowMarks:
 		k.show(k.links[i], m)
 	case *wire.FetchMarks:
-		k.give(from, m.After)
+		k.give(from, m)
 	case *wire.MarkCopy:
 		k.copy(k.links[i], m)
 	}
@@ -175,12 +186,27 @@ func (k *Keeper) keep(l *link, m *wire.ShowMarks) {
 	for _, s := range m.Marks {
 		kept = k.list.add(entry{KeptMark: wire.KeptMark{Store: m.Store, Account: wire.MarkAccount{Coordinator: l.Coordinator}, Signed: s}}) && kept
 	}
+	k.acknowledge(l, m, kept)
+}
+
+func (k *Keeper) acknowledge(l *link, m *wire.ShowMarks, kept bool) {
 	if k.save(); !kept { // the gateway's next mark may then name some, and fit
 		k.Host.Send(l.Peer, k.reply(m, wire.MarksOverflow))
 		return
 	}
 	l.waiting = append(l.waiting[max(0, len(l.waiting)+1-maxWaiting):], question{ShowMarks: m, place: k.list.last, lateAt: k.Host.Now() + lateDisk})
 	k.answer(l)
+}
+
+// level reports whether the list has all of a store's marks that t-1 peers had.
+func (k *Keeper) level(store mark.Store) bool {
+	peers := 0
+	for _, lacking := range k.lacks {
+		if lacking&setOf(store) == 0 {
+			peers++
+		}
+	}
+	return peers >= k.Threshold-1
 }
 
 func (k *Keeper) reply(to *wire.ShowMarks, keeping wire.Keeping) *wire.MarksKept {
@@ -194,13 +220,16 @@ func (k *Keeper) reply(to *wire.ShowMarks, keeping wire.Keeping) *wire.MarksKept
 
 // answer does not wait for a late disk, so that the coordinator can do without it.
 func (k *Keeper) answer(l *link) {
-	if k.heard.Len() < k.Threshold-1 {
+	if !k.informed {
 		return
 	}
 	left := l.waiting[:0]
 	for _, q := range l.waiting {
 		synced := q.place <= k.saved
 		switch {
+		case !k.level(q.Store):
+			k.Host.Send(l.Peer, k.reply(q.ShowMarks, wire.MarksOverflow))
+			continue
 		case synced:
 			k.Host.Send(l.Peer, k.reply(q.ShowMarks, wire.MarksSynced))
 		case !q.answered && k.Host.Now() >= q.lateAt:
@@ -247,9 +276,9 @@ func (k *Keeper) save() {
 }
 
 // give answers at once, or parties that start together would wait for each other.
-func (k *Keeper) give(to ident.Peer, after uint64) {
-	m := wire.MarkCopy{After: after, Upto: k.list.last}
-	page := k.list.order.since(after)
+func (k *Keeper) give(to ident.Peer, asked *wire.FetchMarks) {
+	m := wire.MarkCopy{Ticket: asked.Ticket, After: asked.After, Upto: k.list.last}
+	page := k.list.order.since(asked.After)
 	if m.More = len(page) > wire.MaxCopiedMarks; m.More {
 		page = page[:wire.MaxCopiedMarks]
 		m.Upto = page[len(page)-1].place
@@ -288,7 +317,9 @@ func (k *Keeper) copy(l *link, m *wire.MarkCopy) {
 	}, func() {
 		l.checks--
 		for _, e := range news {
-			k.list.add(e)
+			if !k.list.catchUp(e) {
+				l.dropped |= setOf(e.Store)
+			}
 		}
 		k.copied(l, m)
 	})
@@ -297,10 +328,42 @@ func (k *Keeper) copy(l *link, m *wire.MarkCopy) {
 func (k *Keeper) copied(l *link, m *wire.MarkCopy) {
 	k.wake()
 	k.save()
+	if !l.IsParty() {
+		if m.Ticket != 0 {
+			k.acknowledge(l, &wire.ShowMarks{Ticket: m.Ticket}, l.dropped == 0)
+		}
+		l.dropped = 0
+		return
+	}
 	if l.fetched = m.Upto; m.More {
 		k.fetch(l)
-	} else if l.IsParty() && l.Cell == k.Self.Cell && l.Party != k.Self.Party {
-		k.heard = k.heard.With(l.Party)
+		return
+	}
+	if l.Cell == k.Self.Cell && l.Party != k.Self.Party {
+		before, heard := k.lacks[l.Party]
+		if k.lacks[l.Party] = l.dropped; heard {
+			k.lacks[l.Party] &= before
+		}
+	}
+	if l.whole = true; l.dropped != 0 {
+		l.fetched, l.dropped = 0, 0
+	}
+	k.inform()
+}
+
+// inform waits for twins too, since a new cell's peers have only what those have given them.
+func (k *Keeper) inform() {
+	awaited := func(l *link) bool { return l.IsParty() && l.Cell != k.Self.Cell && !l.whole }
+	if !k.informed && len(k.lacks) >= k.Threshold-1 && !slices.ContainsFunc(k.links, awaited) {
+		k.informed = true
 		k.answerAll()
 	}
+}
+
+// Unstored says why the list may lack marks that the peers have (rule 37).
+func (k *Keeper) Unstored() []status.Gap {
+	if k.informed || !k.awake {
+		return nil
+	}
+	return []status.Gap{{Of: status.JobMarks, State: status.Copying, Cause: "it is still copying the marks of job stores"}}
 }

@@ -438,6 +438,74 @@ func TestOldMarksThatAreReplayedStopNoStore(t *testing.T) {
 	n.show(c, signed(-1, 2, markOf(0, 1)))
 }
 
+func TestPartiesThatReturnWithAFullListKeepTheNewestMark(t *testing.T) {
+	n := newNetwork(t, 0)
+	c := n.coordinator(0, 1)
+	for writer := range wire.MaxStoreMarks {
+		n.show(c, signed(writer, 1))
+	}
+	n.wait(100 * time.Millisecond)
+	disks := n.stop(5, 6, 7)
+	n.show(c, signed(1000, 1, markOf(0, 1)))
+	newest := markOf(1001, 1)
+	newest.Time = 1
+	n.show(c, key.Sign(newest, []mark.Mark{markOf(1000, 1)}))
+	for i, disk := range disks {
+		n.start(0, ident.Party(5+i), disk)
+	}
+	n.wait(time.Second)
+	disks = n.stop(1, 2, 3, 4, 5, 6, 7)
+	disks[3] = memdisk.New(nil)
+	for i, disk := range disks[3:] {
+		n.start(0, ident.Party(4+i), disk)
+	}
+	if !n.show(c).has(newest) {
+		t.Error("a poll succeeded without the newest mark")
+	}
+}
+
+func TestAPartyFetchesAgainWhatItHadNoRoomFor(t *testing.T) {
+	n := newNetwork(t, 0)
+	c := n.coordinator(0, 1)
+	for writer := range wire.MaxStoreMarks {
+		n.show(c, signed(writer, 1))
+	}
+	n.wait(100 * time.Millisecond)
+	disk := n.stop(7)[0]
+	n.show(c, signed(1000, 1, markOf(0, 1)))
+	newest := signed(1001, 1, markOf(1000, 1))
+	n.show(c, newest)
+	n.start(0, 7, disk)
+	n.stop(1, 2, 3)
+	if _, no := n.poll(c, key); no == nil {
+		t.Error("it witnessed without the newest mark")
+	}
+	if _, no := n.poll(c, mark.NewKey("another")); no != nil {
+		t.Errorf("another store: %v", no)
+	}
+	_, _ = n.poll(c, key, signed(1002, 1, markOf(0, 1), markOf(1, 1)))
+	n.wait(2 * time.Second)
+	n.wantShown(c, newest)
+}
+
+func TestANewCellAnswersOnlyOnceItHasItsTwinsMarks(t *testing.T) {
+	n := newNetwork(t, 0)
+	n.show(n.coordinator(0, 1), signed(1, 1))
+	n.lost = func(from, to ident.Peer, _ wire.Message) bool { return from.Cell != to.Cell }
+	for p := range ident.Party(7) {
+		n.start(1, p+1, memdisk.New(nil))
+	}
+	c := n.coordinator(1, 1)
+	if _, no := n.poll(c, key); no == nil || n.party(1, 1).keeper.Unstored() == nil {
+		t.Error("it answered, or reports no gap")
+	}
+	n.lost = nil
+	n.wait(time.Second)
+	if n.wantShown(c, signed(1, 1)); n.party(1, 1).keeper.Unstored() != nil {
+		t.Error("it still reports a gap")
+	}
+}
+
 func TestDamageCostsOnlyTheMarksThatItTouches(t *testing.T) {
 	n := newNetwork(t, 0)
 	c := n.coordinator(0, 1)

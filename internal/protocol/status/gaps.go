@@ -15,6 +15,7 @@ const (
 	Policies     Data = "policies" // and manifests
 	Signatures   Data = "signatures"
 	AuditRecords Data = "audit records"
+	JobMarks     Data = "job marks"
 )
 
 // GapState says where the data is that a disk lacks.

@@ -80,13 +80,19 @@ func (m *MarksKept) Fields(c *codec.Codec) {
 }
 
 // FetchMarks asks a party for the marks of all stores that it has taken since a place in its list.
-type FetchMarks struct{ After uint64 }
+type FetchMarks struct {
+	Ticket Ticket
+	After  uint64
+}
 
 // Type implements Message.
 func (*FetchMarks) Type() Type { return TypeFetchMarks }
 
 // Fields implements Message.
-func (m *FetchMarks) Fields(c *codec.Codec) { codec.Uint(c, &m.After) }
+func (m *FetchMarks) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.Uint(c, &m.After)
+}
 
 // MarkAccount is whose quota a mark counts against.
 type MarkAccount struct {
@@ -109,8 +115,9 @@ func (k *KeptMark) Fields(c *codec.Codec) {
 	k.Signed.Fields(c)
 }
 
-// MarkCopy answers FetchMarks. A coordinator also sends an earlier epoch's on to a later one's parties.
+// MarkCopy answers FetchMarks. A coordinator also sends an earlier epoch's on to a later one's parties, who answer with MarksKept if it has a ticket.
 type MarkCopy struct {
+	Ticket      Ticket
 	After, Upto uint64
 	More        bool
 	Marks       []KeptMark
@@ -121,6 +128,7 @@ func (*MarkCopy) Type() Type { return TypeMarkCopy }
 
 // Fields implements Message.
 func (m *MarkCopy) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
 	codec.Uint(c, &m.After)
 	codec.Uint(c, &m.Upto)
 	c.Bool(&m.More)
