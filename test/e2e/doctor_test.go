@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -19,4 +22,28 @@ func TestDoctorKnowsAnotherPartysDataDirectory(t *testing.T) {
 	if out, err := c.Run("doctor", "--offline", "--config", one.Config); err == nil || !strings.Contains(out, "not written by party 1") {
 		t.Errorf("%v: %s", err, out)
 	}
+}
+
+func TestDoctorKnowsAnotherNodeAtItsAdminAddress(t *testing.T) {
+	plan := twoOfThree(2)
+	plan.Plan.Coordinators = 2
+	c := start(t, plan)
+	for _, pair := range [][2]*dev.Node{{c.Parties[3], c.Parties[0]}, {c.Coordinators[0], c.Parties[0]}, {c.Coordinators[0], c.Coordinators[1]}} {
+		path := pair[0].Config + ".slip"
+		c.Must(os.WriteFile(path, []byte(strings.ReplaceAll(read(t, pair[0].Config), pair[0].Admin, pair[1].Admin)), 0o600))
+		c.awaitOutput(false, "something other than this", 1, "doctor", "--config", path)
+	}
+	c.awaitOutput(false, "its own admin address", 1, "party", "drain", "--config", c.Parties[3].Config+".slip")
+}
+
+func TestDoctorFailsAGatewayThatCouldNotStartAgain(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	path := c.Coordinators[0].Config
+	var cfg config.Coordinator
+	c.Must(config.Load(path, &cfg))
+	copied := c.file("tokens")
+	c.Must(os.WriteFile(copied, []byte(read(t, cfg.AllGateways()[0].TokenFile)), 0o600))
+	c.Must(os.WriteFile(path, fmt.Appendf(nil, "%s\n[[gateway]]\ntoken_file = %q\n", read(t, path), copied), 0o600))
+	c.awaitOutput(false, "hold the same token", 1, "doctor", "--offline", "--config", path)
+	c.awaitOutput(false, "refuses one of its files", 1, "doctor", "--config", path)
 }

@@ -17,7 +17,7 @@ func (c *cluster) find(exports []string, columns string, flags ...string) (found
 	c.t.Helper()
 	out, err := c.Run(slices.Concat([]string{"audit", "find", "--format", "csv", "--manifest", c.ManifestPath()}, flags, exports)...)
 	c.Must(err)
-	remarks := regexp.MustCompile(`^(nothing in these exports matches\n)?cell 0's exports may lack what happened after \S+\n`)
+	remarks := regexp.MustCompile(`^(nothing in these exports matches\n)?(this lacks .*\n)?cell 0's exports may lack what happened after \S+\n`)
 	table, err := csv.NewReader(strings.NewReader(remarks.ReplaceAllString(out, ""))).ReadAll()
 	c.Must(err)
 	for _, row := range table[1:] {
@@ -82,6 +82,8 @@ func TestAnAuditFindsWhoSignedAndWhatBefellAKey(t *testing.T) {
 	expect(c.find(exports, "event parties client label detail", "--events", "--key", key.String()),
 		"import {1,2,3,4,5,6,7} "+client+" old-0 ", "policy {3}   version 3 of party 3's policy has: disabled")
 	expect(c.find(exports, "event parties group label", "--events", "--key", c.Keys[0].ID.String()), "create {1,2,3,4,5,6,7} default key-1")
+
+	c.awaitOutput(true, "lacks any disabling of a child", 1, append([]string{"audit", "find", "--manifest", c.ManifestPath(), "--events", "--key", key.String()}, exports...)...)
 
 	// A restart is no change of policy.
 	before := c.auditReport(exports[0]).Parties[0].Groups

@@ -32,10 +32,12 @@ const (
 
 // GatewayChecks is what would stop a running gateway's callers, though it is ready.
 type GatewayChecks struct {
-	Jobs    string   `json:"jobs,omitempty"`    // why its store is failing
-	Note    string   `json:"note,omitempty"`    // why its keys_note is
-	Denied  []string `json:"denied,omitempty"`  // its clients that the parties refuse
-	Unheard []string `json:"unheard,omitempty"` // those on which they gave no word
+	Number   uint16   `json:"number,omitempty"`
+	Refusing bool     `json:"refusing,omitempty"` // one of its files, as it now is
+	Jobs     string   `json:"jobs,omitempty"`     // why its store is failing
+	Note     string   `json:"note,omitempty"`     // why its keys_note is
+	Denied   []string `json:"denied,omitempty"`   // its clients that the parties refuse
+	Unheard  []string `json:"unheard,omitempty"`  // those on which they gave no word
 }
 
 // noteClients logs each client that is new since the start, so that its owner knows when the old one may be revoked.
@@ -107,7 +109,7 @@ func (gs *gateways) unasked() string {
 	return "it has yet to ask the parties about its clients"
 }
 
-func (gs *gateways) checks(note *seen.Note, server *apiserver.Server, store jobs.Store) http.HandlerFunc {
+func (gs *gateways) checks(number uint16, refusing func() bool, note *seen.Note, server *apiserver.Server, store jobs.Store) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		clients := gs.clients.Load()
 		if clients == nil {
@@ -116,7 +118,7 @@ func (gs *gateways) checks(note *seen.Note, server *apiserver.Server, store jobs
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), checksWait)
 		defer cancel()
-		var found GatewayChecks
+		found := GatewayChecks{Number: number, Refusing: refusing()}
 		if err := note.Err(); err != nil {
 			found.Note = err.Error()
 		}

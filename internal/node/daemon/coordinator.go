@@ -94,7 +94,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	unready := func() string { return cmp.Or(r.Unready(), gateways.unasked()) }
 	stopAdmin, err := admin[[]status.Coordinator]{
 		status: r.Local, unready: unready, metrics: metrics.Coordinator(r, api.Latency, api.Refused, server, anyRefused(watchers)),
-		checks: gateways.checks(note, server, api.Jobs),
+		checks: gateways.checks(api.Secret.Number, anyRefused(watchers), note, server, api.Jobs),
 	}.serve(&cfg.Node)
 	if err != nil {
 		return err

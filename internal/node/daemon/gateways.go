@@ -57,6 +57,12 @@ type gateway struct {
 
 func (g *gateway) fault() error { return cmp.Or(g.unreadable, g.clash) }
 
+// CheckGateways fails if the gateways' files would stop a start.
+func CheckGateways(cfg *config.Coordinator) error {
+	_, err := loadGateways(cfg, slog.New(slog.DiscardHandler))
+	return err
+}
+
 func loadGateways(cfg *config.Coordinator, log *slog.Logger) (*gateways, error) {
 	gs := &gateways{log: log}
 	for _, files := range cfg.AllGateways() {

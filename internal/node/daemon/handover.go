@@ -31,7 +31,7 @@ func HandOver(ctx context.Context, cfg *config.Coordinator, successor *manifest.
 	// The parties check this too, but those that the successor names may be gone.
 	installed, err := manifest.Load(cfg.Manifest)
 	if err == nil {
-		err = upholdsAll(successor, installed)
+		err = successor.UpholdsAll(installed)
 	}
 	if err != nil {
 		return err

@@ -135,7 +135,7 @@ func watchManifest(path string, current *manifest.Manifest, log *slog.Logger,
 		default:
 			err = m.Follows(current)
 		}
-		if err := cmp.Or(err, upholdsAll(m, current), check(m)); err != nil {
+		if err := cmp.Or(err, m.UpholdsAll(current), check(m)); err != nil {
 			return err
 		}
 		current = m
@@ -143,14 +143,6 @@ func watchManifest(path string, current *manifest.Manifest, log *slog.Logger,
 		logManifest(log, m)
 		return nil
 	}}
-}
-
-// upholdsAll refuses a manifest that would undo what another has of any earlier epoch.
-func upholdsAll(m, current *manifest.Manifest) (err error) {
-	for _, epoch := range current.Living() {
-		err = cmp.Or(err, m.Upholds(epoch))
-	}
-	return err
 }
 
 func checkLater(m, current *manifest.Manifest) error {

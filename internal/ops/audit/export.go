@@ -84,16 +84,11 @@ func Export(ctx context.Context, w io.Writer, src Source, o Options) (Exported, 
 }
 
 func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported, error) {
-	if entries, err := os.ReadDir(src.DataDir); err != nil {
-		return Exported{}, fmt.Errorf("data directory: %w", err)
-	} else if !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" && e.Name() != CountName }) {
-		return Exported{}, fmt.Errorf("%s is empty, so no party has run there; is its volume mounted?", src.DataDir)
-	}
-	if err := disk.CheckMounts(src.DataDir, journal.Dir); err != nil {
+	x, err := newExporter(src)
+	if err != nil {
 		return Exported{}, err
 	}
 	hash := sha256.New()
-	x := newExporter(src)
 	x.out = newWriter(io.MultiWriter(w, hash))
 	number, release := src.takeNumber()
 	defer release()
@@ -102,7 +97,6 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 		Format: formatName, Cluster: hex32(src.Secret.Cluster()), Cell: src.Cell, Party: src.Secret.Number,
 		Started: time.Now().UTC(), Number: number, Copy: src.Copy, Packed: o.Compress,
 	}
-	var err error
 	if x.pending, err = wal.ReadPending(logFiles(src.DataDir), x.box); err != nil {
 		return Exported{}, err
 	}
@@ -176,8 +170,13 @@ type exporter struct {
 	trimmed         bool   // that segment is gone
 }
 
-func newExporter(src Source) *exporter {
-	return &exporter{Source: src, box: seal.NewBox(src.Secret.Sealing(), src.Secret.Number, src.Cell)}
+func newExporter(src Source) (*exporter, error) {
+	if entries, err := os.ReadDir(src.DataDir); err != nil {
+		return nil, fmt.Errorf("data directory: %w", err)
+	} else if !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" && e.Name() != CountName }) {
+		return nil, fmt.Errorf("%s is empty, so no party has run there; is its volume mounted?", src.DataDir)
+	}
+	return &exporter{Source: src, box: seal.NewBox(src.Secret.Sealing(), src.Secret.Number, src.Cell)}, disk.CheckMounts(src.DataDir, journal.Dir)
 }
 
 // logFiles is a wal.Source for a data directory.

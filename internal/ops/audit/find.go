@@ -1,12 +1,15 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,7 +32,7 @@ func Find(ctx context.Context, m *manifest.Manifest, paths []string, q rows.Quer
 		return nil, nil, err
 	}
 	q.Binding = m.Binding
-	f := &finder{manifest: m, found: rows.NewFound(q), trails: trails{}, read: map[string]searched{}}
+	f := &finder{manifest: m, found: rows.NewFound(q), trails: trails{}, read: map[string]searched{}, handovers: map[member]int64{}}
 	if err := forEach(ctx, listed.Exports, f.search); err != nil {
 		return nil, nil, err
 	}
@@ -54,7 +57,13 @@ func Find(ctx context.Context, m *manifest.Manifest, paths []string, q rows.Quer
 	missing.addSkipped(listed)
 	expected := slices.DeleteFunc(absent(m, cells, f.trails), func(who member) bool { return slices.Contains(q.Ended, who.cell) })
 	f.trails.addMissing(&missing, &scope{asked: asked, absent: expected, running: m.Cells, ended: q.Ended, events: q.Events})
-	f.found.Ends = f.trails.ends()
+	for _, who := range slices.SortedFunc(maps.Keys(f.handovers), member.compare) {
+		if at := f.handovers[who]; at < asked.until {
+			missing.addf(verdict.Uncovered, who, "at %s it dealt to a successor that the manifest lacks; get that one's manifest and exports", time.UnixMilli(at).UTC().Format(rows.TimeLayout))
+			break
+		}
+	}
+	f.found.Begins, f.found.Ends = f.trails.begins(), f.trails.ends(absent(m, cells, f.trails))
 	return f.found, missing.list, nil
 }
 
@@ -74,6 +83,8 @@ type finder struct {
 	mu     sync.Mutex
 	trails trails
 	read   map[string]searched // by path
+	// handovers has the time of the first to an epoch that the manifest lacks.
+	handovers map[member]int64
 }
 
 type searched struct {
@@ -87,7 +98,12 @@ func (f *finder) search(ctx context.Context, path string) error {
 	reader := &parser{manifest: f.manifest}
 	reader.started = func(h header) { scan = f.found.Scan(h.Cell, h.Party) }
 	reader.visit = func(g *journal.Group, hash ident.Digest, _ int) error {
-		covered.add(g, hash)
+		if covered.add(g, hash); g.HandsOver() && f.manifest.Find(g.Successor) == nil {
+			who := member{reader.header.Cell, reader.header.Party}
+			f.mu.Lock()
+			f.handovers[who] = min(cmp.Or(f.handovers[who], g.UnixMS), g.UnixMS)
+			f.mu.Unlock()
+		}
 		return scan.Add(g)
 	}
 	if err := readFile(ctx, path, reader); err != nil {

@@ -8,20 +8,21 @@ import (
 	"keelway.example/oncesig/internal/party/wal"
 )
 
-// LastClaim is when a party last took part in a batch, by its host's clock. It is zero if the journal has no claim.
-func LastClaim(src Source) (at time.Time, err error) {
-	x := newExporter(src)
-	if x.pending, err = wal.ReadPending(logFiles(src.DataDir), x.box); err != nil {
+// LastClaim is the latest time at which a party may have taken part in a batch, by its host's clock. It is zero if its journal has never had a claim.
+func LastClaim(src Source) (at time.Time, _ error) {
+	x, err := newExporter(src)
+	if err == nil {
+		x.pending, err = wal.ReadPending(logFiles(src.DataDir), x.box)
+	}
+	if err != nil {
 		return at, err
 	}
 	segments, err := x.list()
+	var oldest *journal.Group
 	for _, s := range slices.Backward(segments) {
-		if err != nil || !at.IsZero() {
-			break
-		}
-		var f segmentFile
-		if f, err = x.open(s); err != nil {
-			break
+		f, err := x.open(s)
+		if err != nil {
+			return at, err
 		}
 		s.Size = f.size
 		_, err = s.Scan(f, x.box, 0, func(_ int64, page []byte) error {
@@ -29,9 +30,17 @@ func LastClaim(src Source) (at time.Time, err error) {
 			if err == nil && len(g.Entries) > 0 {
 				at = time.UnixMilli(g.UnixMS)
 			}
+			if err == nil && (oldest == nil || g.Number < oldest.Number) {
+				oldest = &journal.Group{Number: g.Number, UnixMS: g.UnixMS}
+			}
 			return err
 		})
-		f.file.Close()
+		if f.file.Close(); err != nil || !at.IsZero() {
+			return at, err
+		}
+	}
+	if oldest != nil && oldest.Number > 0 { // its claims have been exported, and deleted
+		at = time.UnixMilli(oldest.UnixMS)
 	}
 	return at, err
 }

@@ -22,7 +22,11 @@ func (p period) within(o period) period { return period{max(p.from, o.from), min
 
 func (p period) String() string {
 	const layout = "2006-01-02T15:04:05.000Z"
-	return "from " + time.UnixMilli(p.from).UTC().Format(layout) + " until " + time.UnixMilli(p.until).UTC().Format(layout)
+	until := "until " + time.UnixMilli(p.until).UTC().Format(layout)
+	if p.from == always.from {
+		return until
+	}
+	return "from " + time.UnixMilli(p.from).UTC().Format(layout) + " " + until
 }
 
 // lapse is a period of which a member's exports show nothing.
@@ -51,7 +55,7 @@ func (s *scope) due(cell ident.Cell, exported period, newest, active int64) (sho
 		should.until = newest
 	}
 	must = period{should.from + staleAfter.Milliseconds(), should.until - staleAfter.Milliseconds()}
-	if s.asked.from != always.from {
+	if s.asked != always { // a search up to a time is of all before it
 		should.from, must.from = s.asked.from, s.asked.from
 	}
 	if s.asked.until != always.until {
@@ -101,7 +105,7 @@ func (t *trail) lost(r rollback) (_ period, some bool) {
 }
 
 // ends is the time after which two of each cell's parties have made no export.
-func (ts trails) ends() map[ident.Cell]time.Time {
+func (ts trails) ends(absent []member) map[ident.Cell]time.Time {
 	last := map[ident.Cell][]int64{}
 	for who, t := range ts {
 		last[who.cell] = append(last[who.cell], t.exported[len(t.exported)-1])
@@ -109,9 +113,23 @@ func (ts trails) ends() map[ident.Cell]time.Time {
 	ends := map[ident.Cell]time.Time{}
 	for cell, times := range last {
 		slices.Sort(times)
-		ends[cell] = time.UnixMilli(times[min(1, len(times)-1)]).UTC()
+		if !slices.ContainsFunc(absent, func(who member) bool { return who.cell == cell }) {
+			times = times[min(1, len(times)-1):]
+		}
+		ends[cell] = time.UnixMilli(times[0]).UTC()
 	}
 	return ends
+}
+
+// begins is the time of the latest start among a cell's chains that lack their first groups.
+func (ts trails) begins() map[ident.Cell]time.Time {
+	begins := map[ident.Cell]time.Time{}
+	for who, t := range ts {
+		if len(t.spans) > 0 && t.spans[0].first > 0 && time.UnixMilli(t.starts[0]).After(begins[who.cell]) {
+			begins[who.cell] = time.UnixMilli(t.starts[0]).UTC()
+		}
+	}
+	return begins
 }
 
 // lastActive is the time of the last claim, or for events, of the last record of any kind.

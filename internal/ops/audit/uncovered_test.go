@@ -2,10 +2,12 @@ package audit_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +20,7 @@ import (
 	"keelway.example/oncesig/internal/ops/audit/series"
 	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/event"
 )
 
@@ -327,5 +330,68 @@ func TestAnEndedCellsExportsNeedReachOnlyItsLastSignature(t *testing.T) {
 		}
 		k.finds("", q)
 		k.finds("", rows.Query{Ended: q.Ended})
+	})
+}
+
+func TestOnlyAClaimIsAPartysLastSignature(t *testing.T) {
+	keeping(t, func(k *kept) {
+		src := k.source(1)
+		signed := must(audit.LastClaim(src))
+		if age := time.Since(signed); age < 59*time.Second || age > 61*time.Second {
+			k.Fatalf("it signed a minute ago, and not %v", age)
+		}
+		k.start(1, src.DataDir)
+		k.parties[1].host.Skip(time.Since(k.parties[1].host.Time()))
+		k.record(1, event.Event{Kind: event.Policy})
+		k.parties[1].host.Advance(time.Minute)
+		volume, link := filepath.Join(k.TempDir(), "volume"), filepath.Join(src.DataDir, journal.Dir)
+		must(0, errors.Join(os.Rename(link, volume), os.Symlink(volume, link)))
+		if got := must(audit.LastClaim(src)); !got.Equal(signed) {
+			k.Errorf("through a link, after an event, it is %v and not %v", got, signed)
+		}
+		must(0, os.Remove(filepath.Join(src.DataDir, journal.Segment{}.Name())))
+		if got := must(audit.LastClaim(src)); got.Before(signed) {
+			k.Errorf("with the claim deleted, it is %v", got)
+		}
+		must(0, errors.Join(os.WriteFile(filepath.Join(src.DataDir, space.Anchored), nil, 0o600), os.RemoveAll(volume)))
+		if _, err := audit.LastClaim(src); err == nil {
+			k.Error("it passed with its volume gone")
+		}
+	})
+}
+
+func TestASearchUpToATimeFailsIfTheExportsBeginLate(t *testing.T) {
+	keeping(t, func(k *kept) {
+		paid := time.Now()
+		k.pay(1)
+		k.paths = k.round(everyParty...)
+		_, notes, err := audit.Find(k.Context(), cluster.Manifest, k.paths, rows.Query{Until: paid})
+		if verdict.Missing(must(notes, err)) == nil {
+			k.Errorf("it notes only %v", notes)
+		}
+		k.finds("", rows.Query{Since: paid, Until: time.Now()})
+	})
+}
+
+func TestWithOnePartyAbsentTheExportsEndWithTheNextEarliest(t *testing.T) {
+	keeping(t, func(k *kept) {
+		ended := time.Now()
+		k.pay(1)
+		k.round(everyParty[2:]...)
+		if found, _, err := audit.Find(k.Context(), cluster.Manifest, k.paths[1:], rows.Query{}); !must(found, err).Ends[0].Equal(ended) {
+			k.Errorf("they are said to end at %v, not %v", found.Ends, ended)
+		}
+	})
+}
+
+func TestASearchFailsAfterAHandoverThatTheManifestLacks(t *testing.T) {
+	keeping(t, func(k *kept) {
+		before := time.Now()
+		k.pay(1)
+		k.parties[1].journal.Handover(ident.ClusterID{9}, func(error) {})
+		k.parties[1].host.Run()
+		k.round(everyParty...)
+		k.finds("uncovered:1 fails", rows.Query{Until: time.Now()})
+		k.finds("", rows.Query{Until: before})
 	})
 }

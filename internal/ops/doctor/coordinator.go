@@ -24,8 +24,12 @@ const expiryNotice = 14 * 24 * time.Hour
 func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 	m := e.manifest(cfg.Manifest)
 	e.memory(&cfg.Node, func() error { return daemon.FitCoordinator(&cfg.Node) })
+	sound := true
 	for _, g := range cfg.AllGateways() {
-		e.gateway(g)
+		sound = e.gateway(g) && sound
+	}
+	if err := daemon.CheckGateways(cfg); err != nil && sound {
+		e.fail("token", err)
 	}
 	if cfg.TLSCert != "" {
 		e.certificate(cfg)
@@ -51,7 +55,17 @@ func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 	if cfg.Jobs != nil {
 		e.check("jobs", store.Check(ctx, *cfg.Jobs), "the store is the one that jobs.id names, and keeps its commits")
 	}
+	var cells []status.Coordinator
+	var checks daemon.GatewayChecks
+	text, err := e.askAdmin(ctx, cfg.Admin, "/status")
+	stranger := err == nil && json.Unmarshal(text, &cells) != nil
+	if text, err := e.askAdmin(ctx, cfg.Admin, "/checks"); err == nil && json.Unmarshal(text, &checks) == nil {
+		stranger = stranger || checks.Number != 0 && checks.Number != self.Number
+	}
 	switch reason, err := e.askAdmin(ctx, cfg.Admin, "/readyz"); {
+	case stranger:
+		e.add(Fail, "process", "something other than this coordinator answers at the admin address", "give each node its own admin address")
+		return
 	case err == nil:
 		e.add(OK, "process", "it is ready", "")
 	case errors.Is(err, errNotOK):
@@ -59,12 +73,9 @@ func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 	default:
 		e.silentNode(cfg.Admin, cfg.Listen)
 	}
-	e.runningGateway(ctx, cfg.Admin)
-	var cells []status.Coordinator
-	if text, err := e.askAdmin(ctx, cfg.Admin, "/status"); err == nil && json.Unmarshal(text, &cells) == nil {
-		for _, c := range cells {
-			e.ways(c.Cell, c.Links)
-		}
+	e.runningGateway(checks)
+	for _, c := range cells {
+		e.ways(c.Cell, c.Links)
 	}
 	var selves []ident.Peer
 	for _, cell := range m.Cells {
@@ -73,11 +84,10 @@ func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 	e.links(ctx, m, self, cfg.Routes, selves...)
 }
 
-// runningGateway asks the process, whose user, connections and secrets may not be doctor's.
-func (e *exam) runningGateway(ctx context.Context, admin string) {
-	var checks daemon.GatewayChecks
-	if text, err := e.askAdmin(ctx, admin, "/checks"); err != nil || json.Unmarshal(text, &checks) != nil {
-		return
+// runningGateway has the word of the process, whose user, connections and secrets may not be doctor's.
+func (e *exam) runningGateway(checks daemon.GatewayChecks) {
+	if checks.Refusing {
+		e.add(Fail, "files", "the running coordinator refuses one of its files, and goes by what that had before", "its log says which, and why; mend it before any restart")
 	}
 	if checks.Jobs != "" {
 		e.add(Fail, "jobs", "the running gateway cannot use the store: "+checks.Jobs, "")
@@ -94,20 +104,24 @@ func (e *exam) runningGateway(ctx context.Context, admin string) {
 	}
 }
 
-func (e *exam) gateway(cfg config.Gateway) {
+// gateway reports whether its files can be read.
+func (e *exam) gateway(cfg config.Gateway) bool {
+	var clientErr error
 	if cfg.Client != "" {
-		if client, err := secret.LoadClient(cfg.Client); err != nil {
-			e.fail("client", err)
+		var client *secret.Client
+		if client, clientErr = secret.LoadClient(cfg.Client); clientErr != nil {
+			e.fail("client", clientErr)
 		} else {
 			e.add(OK, "client", fmt.Sprintf("it approves requests as client %v", client.ID()), "")
 		}
 	}
 	if _, err := daemon.LoadTokens(cfg.TokenFile); !e.check("token", err, "well formed") {
-		return
+		return false
 	}
 	if info, err := os.Stat(cfg.TokenFile); err == nil && info.Mode().Perm()&0o007 != 0 {
 		e.add(Warn, "token", cfg.TokenFile+" is open to every user of this machine", "run chmod 600 on it, and put in a new token")
 	}
+	return clientErr == nil
 }
 
 func (e *exam) certificate(cfg *config.Coordinator) {

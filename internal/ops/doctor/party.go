@@ -38,7 +38,7 @@ func (e *exam) party(ctx context.Context, cfg *config.Party) {
 		return
 	}
 	if text, err := e.askAdmin(ctx, cfg.Admin, "/status"); err == nil {
-		e.runningParty(text, self.Number, signed)
+		e.runningParty(text, self.Number, cfg.Cell, signed)
 	} else {
 		e.silentNode(cfg.Admin, cmp.Or(cfg.Listen, cell.Addresses[self.Number-1]))
 	}
@@ -84,9 +84,9 @@ func (e *exam) policy(path string, m *manifest.Manifest, party ident.Party) *pol
 	return signed
 }
 
-func (e *exam) runningParty(text []byte, number ident.Party, signed *policy.Signed) {
+func (e *exam) runningParty(text []byte, number ident.Party, cell ident.Cell, signed *policy.Signed) {
 	var s status.Party
-	if json.Unmarshal(text, &s) != nil || s.Party != int(number) {
+	if json.Unmarshal(text, &s) != nil || s.Party != int(number) || s.Cell != int(cell) {
 		e.add(Fail, "process", "something other than this party answers at the admin address", "give each node its own admin address")
 		return
 	}

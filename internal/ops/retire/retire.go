@@ -12,9 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -26,8 +24,6 @@ import (
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/party"
-	"keelway.example/oncesig/internal/party/results"
-	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -324,63 +320,17 @@ func (s *side) source() audit.Source {
 	return audit.Source{Secret: s.Secret, Cell: s.Cell, DataDir: s.cfg.DataDir, Copy: true}
 }
 
-// quiet goes by the journal's last claim. Without one it goes by the last write to the results, which may only have been a copy.
 func (s *side) quiet(keep *time.Duration, now time.Time) error {
 	if keep == nil {
 		keep = new(cmp.Or(s.cfg.Retention.Duration, party.DefaultTuning(config.DefaultPool).Retention))
 	}
-	var last write
-	if err := cmp.Or(disk.CheckVolume(s.cfg.DataDir, s.cfg.VolumeNote()), disk.CheckMounts(s.cfg.DataDir, results.Dir), s.seek(&last, results.Dir, 0)); err != nil {
+	last, err := audit.LastClaim(s.source())
+	if err := cmp.Or(disk.CheckVolume(s.cfg.DataDir, s.cfg.VolumeNote()), err); err != nil {
 		return fmt.Errorf("when it last signed cannot be told: %w", err)
 	}
-	if at, err := audit.LastClaim(s.source()); err != nil {
-		return fmt.Errorf("when it last signed cannot be told: %w", err)
-	} else if !at.IsZero() {
-		last = write{"its journal", at}
-	}
-	if until := last.at.Add(*keep); until.After(now) {
-		return fmt.Errorf("it last signed at %s, by %s, so wait until %s; every coordinator must have the successor's manifest",
-			last.at.UTC().Format(time.RFC3339), last.name, until.UTC().Format(time.RFC3339))
+	if until := last.Add(*keep); until.After(now) {
+		return fmt.Errorf("it last signed at %s, so wait until %s; every coordinator must have the successor's manifest",
+			last.UTC().Format(time.RFC3339), until.UTC().Format(time.RFC3339))
 	}
 	return nil
-}
-
-// write is when a file was last written.
-type write struct {
-	name string
-	at   time.Time
-}
-
-// maxDepth is more than a party makes, and ends a loop of links.
-const maxDepth = 4
-
-// seek finds the last write under a name. It follows links, since any directory or file may
-// be on another volume. A link that leads nowhere is an error: its volume may only be unmounted.
-func (s *side) seek(last *write, name string, depth int) error {
-	path := filepath.Join(s.cfg.DataDir, name)
-	info, err := os.Stat(path)
-	switch _, linkErr := os.Lstat(path); {
-	case errors.Is(linkErr, fs.ErrNotExist): // it was never written, or has just expired
-		_, err := os.Stat(s.cfg.DataDir)
-		return err
-	case err != nil:
-		return err
-	case !info.IsDir():
-		if !upkeep(name) && info.ModTime().After(last.at) {
-			*last = write{name, info.ModTime()}
-		}
-		return nil
-	case depth == maxDepth:
-		return fmt.Errorf("%s is nested too deep", path)
-	}
-	entries, err := os.ReadDir(path)
-	for _, entry := range entries {
-		err = cmp.Or(err, s.seek(last, filepath.Join(name, entry.Name()), depth+1))
-	}
-	return err
-}
-
-// upkeep reports whether a party writes that file while it signs nothing.
-func upkeep(name string) bool {
-	return filepath.Base(name) == space.Anchor || filepath.Ext(name) == ".age" || filepath.Ext(name) == ".idx"
 }

@@ -28,8 +28,8 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/host/disk"
+	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/protocol/status"

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,6 +30,14 @@ func (m *Manifest) Upholds(earlier *Manifest) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %s; draft it again, or once it is signed, bring it up to date with `oncesig manifest revise --predecessor`", ErrOutdated, why)
+}
+
+// UpholdsAll refuses m if it would undo what another manifest has of any earlier epoch.
+func (m *Manifest) UpholdsAll(current *Manifest) (err error) {
+	for _, epoch := range current.Living() {
+		err = cmp.Or(err, m.Upholds(epoch))
+	}
+	return err
 }
 
 func sameCell(a, b Cell) bool { return a.Number == b.Number && slices.Equal(a.Addresses, b.Addresses) }

@@ -21,10 +21,11 @@ var (
 // Revoked reports whether the entry only keeps a client's restrictions, for the day that it gets a group again.
 // The parties treat such a client as one that is not listed.
 func (c *Client) Revoked() bool {
-	return !c.hasAny() && c.restricted()
+	return !c.HasAny() && c.restricted()
 }
 
-func (c *Client) hasAny() bool { return len(c.Use)+len(c.Create)+len(c.Read)+len(c.Own) > 0 }
+// HasAny reports whether the client has any right.
+func (c *Client) HasAny() bool { return len(c.Use)+len(c.Create)+len(c.Read)+len(c.Own) > 0 }
 
 // bannedSuffix ends the name of a client that was revoked as a whole, and not denied its groups one by one.
 // Only an operator's commands tell the two apart, so the policy needs no field for it.

@@ -251,7 +251,7 @@ func (g *Gate) UsesAny(client ident.Client) bool {
 
 // HasAny reports whether the client has any right in any group.
 func (g *Gate) HasAny(client ident.Client) bool {
-	return g.grants(client, func(c *Client) bool { return c != nil && c.hasAny() })
+	return g.grants(client, func(c *Client) bool { return c != nil && c.HasAny() })
 }
 
 // MaySee reports whether the client may list the group's keys, disabled or not.

@@ -16,8 +16,8 @@ var ErrTooMany = errors.New("too many rows match")
 
 // Found is what a search has found so far. Several scans may add to it at once.
 type Found struct {
-	// Ends is, for each cell, the time after which its exports may lack a row.
-	Ends map[ident.Cell]time.Time
+	// Before and after these times, each cell's exports may lack a row.
+	Begins, Ends map[ident.Cell]time.Time
 
 	query Query
 	// aliases are the other names under which an event befalls the child that is sought: each key above it, by path and by ID.

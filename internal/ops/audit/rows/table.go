@@ -3,6 +3,7 @@ package rows
 import (
 	"bufio"
 	"cmp"
+	"encoding/base64"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
@@ -32,6 +33,8 @@ func (t Table) spell(i int, defuse func(string) string) []string {
 		switch cell := cell.(type) {
 		case string:
 			cells[k] = defuse(cell)
+		case []byte: // as in JSON; base 64 is no formula that could run
+			cells[k] = cmp.Or(base64.StdEncoding.EncodeToString(cell), defuse(""))
 		default:
 			cells[k] = fmt.Sprint(cell)
 		}

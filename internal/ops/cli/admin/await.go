@@ -167,7 +167,7 @@ func (f *awaitFlags) stops(m *manifest.Manifest) (func(*policy.Signed) bool, err
 	if !onlyGroup {
 		group = policy.AnyGroup
 	}
-	allows := func(c *policy.Client) bool { return group == policy.AnyGroup && !c.Revoked() || c.Has(group) }
+	allows := func(c *policy.Client) bool { return group == policy.AnyGroup && c.HasAny() || c.Has(group) }
 	if err == nil && f.approver != "" {
 		var approver secret.ClientKey
 		approver, err = secret.LoadClientCard(f.approver)

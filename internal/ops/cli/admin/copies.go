@@ -62,7 +62,7 @@ func advance(path string, m *manifest.Manifest, unfounded error) error {
 		err = unfounded
 	case err != nil:
 	case held.Cluster() != m.Cluster():
-		err = m.Follows(held)
+		err = cmp.Or(m.Follows(held), m.UpholdsAll(held))
 	case held.Edition() == m.Edition():
 		err = m.Merge(held)
 	case held.Edition().Compare(m.Edition()) > 0:

@@ -64,8 +64,9 @@ exits with 1 if that could be a signature:
   - uncovered: Two parties of a cell leave out the same time, between --since and
     --until. Their journals were lost after their last exports, or their exports begin
     too late or end too soon. Without those flags, that is over an hour from the others'.
+    Or a party has dealt to a successor that the manifest lacks.
 
-It also says up to what time each cell's exports go.`,
+It also says what time each cell's exports cover.`,
 		Example: `  oncesig audit find --manifest manifest.toml --in payment.bin exports
   oncesig audit find --manifest manifest.toml --address $ADDRESS --since 24h --format csv exports
   oncesig audit find --manifest manifest.toml --job payout-1042 exports
@@ -103,11 +104,15 @@ It also says up to what time each cell's exports go.`,
 		if table.Len == 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), "nothing in these exports matches")
 		}
-		if query.Events && query.Address != nil && query.Path == "" {
-			fmt.Fprintln(cmd.ErrOrStderr(), "an address does not say which keys are above it; for their freezes and other events, give --key and --path")
+		if query.Events && query.Path == "" && (query.Address != nil || query.Key != nil) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "this lacks any disabling of a child, and what befell the keys above one; for those, give --key PARENT --path PATH")
 		}
 		for _, cell := range slices.Sorted(maps.Keys(found.Ends)) {
-			fmt.Fprintf(cmd.ErrOrStderr(), "cell %d's exports may lack what happened after %s\n", cell, found.Ends[cell].Format(time.RFC3339Nano))
+			span := "after " + found.Ends[cell].Format(time.RFC3339Nano)
+			if begins, late := found.Begins[cell]; late {
+				span += ", or before " + begins.Format(time.RFC3339Nano)
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "cell %d's exports may lack what happened %s\n", cell, span)
 		}
 		return cmp.Or(write(table, cmd.OutOrStdout()), reportMissing(cmd.ErrOrStderr(), missing))
 	}

@@ -2,7 +2,6 @@ package nodes
 
 import (
 	"cmp"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
@@ -87,7 +86,7 @@ func jobTable(jobs []client.ListedJob) rows.Table {
 			if j.Outcome != client.Denied {
 				key = j.Key.String()
 			}
-			return []any{j.Ended.UTC().Format(rows.TimeLayout), string(j.Outcome), j.ID, key, j.Path, string(j.RequestID), base64.StdEncoding.EncodeToString(j.Signature)}
+			return []any{j.Ended.UTC().Format(rows.TimeLayout), string(j.Outcome), j.ID, key, j.Path, string(j.RequestID), append([]byte{}, j.Signature...)}
 		},
 	}
 }

@@ -181,6 +181,9 @@ func newDrainCmd() *cobra.Command {
 
 The party keeps running, as a witness and as a signer of last resort, until it is stopped.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if running, err := oncall.Admin(cfg.Admin).Party(cmd.Context()); err == nil && running.Cell != int(cfg.Cell) {
+				return fmt.Errorf("a party of cell %d answers at %s; give each node its own admin address", running.Cell, cfg.Admin)
+			}
 			if err := oncall.Admin(cfg.Admin).Drain(cmd.Context()); err != nil {
 				return err
 			}
