@@ -286,6 +286,10 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Audit (`ops/audit`, `party/journal`)
 
+- [A key's events left out, in silence, that its child was disabled](audit-omits-disabled-child.md)
+- [With one party's exports missing, `audit find` vouched for too late a time](audit-vouches-past-its-exports.md)
+- [`audit find` said "not signed" after a handover that its exports recorded](audit-ignores-handover-that-it-reads.md)
+- [`audit find --until` said "not signed" of a time before its first export](audit-denies-what-precedes-its-exports.md)
 - [`audit find --path m/0/5/tr` said that nothing was signed](audit-denies-signature-for-misspelt-path.md)
 - [`audit find --events` said that a frozen Bitcoin address was never frozen](audit-hides-freeze-of-bitcoin-address.md)
 - [The audit dated a signature inside a freeze that had held](audit-dates-signature-inside-freeze.md)
@@ -345,6 +349,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Succession, import and export (`keys/succession`, `keys/importing`, `keys/export`)
 
+- [A restart made a coordinator take the outdated successor that it had refused](restart-takes-outdated-successor.md)
 - [`succession finish` could not be repeated once it had destroyed a `--destroy` file](finish-cannot-be-repeated.md)
 - [The refresh's check could not export with a clear secret beside a sealed one](check-cannot-export-clear-and-sealed.md)
 - [`succession check` failed while clients made keys](check-fails-while-keys-are-made.md)
@@ -419,6 +424,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Policies and manifests (`trust`, `peers/relay`)
 
+- [After `deny-group CLIENT '*'`, `policy await` said that nobody had revoked](await-never-sees-all-groups-denied.md)
 - [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](approver-list-stalls-all-parties.md)
 - [With one party down, `policy await --group` could fail for as long as it stayed down](await-of-a-group-needs-all-seven.md)
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](cut-off-party-serves-revoked-client.md)
@@ -736,6 +742,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Commands, configuration and the rest
 
+- [`doctor` said that a dead node was ready, if another had its admin address](doctor-takes-another-node-for-its-own.md)
+- [`doctor` passed a gateway that could not start again](doctor-passes-gateway-that-cannot-start.md)
+- [`jobs list --format csv` spoilt one signature in 64](csv-list-spoils-signatures.md)
 - [Any user of a host could drain its party](any-user-drains-a-party.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](busy-machine-one-thread.md)
 - [A changed message is told to go on under a new ID while the original can still be signed](changed-message-told-new-id.md)

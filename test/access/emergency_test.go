@@ -273,3 +273,10 @@ func TestALostPolicyIsNotReplacedByOneThatThePartiesWouldIgnore(t *testing.T) {
 	})
 	c.says(true, "signed version 90000000000001")(replace("--version", "90000000000001"))
 }
+
+func TestAClientThatIsDeniedEveryGroupIsRevoked(t *testing.T) {
+	c := start(t, dev.Plan{})
+	card := c.card(c.guest("*"))
+	c.fourOperators("deny-group", "guest", "*")
+	c.says(true, "withstands: 3")(c.await(4, "--card", card, "--hosts", "3", "--wait", "1m"))
+}

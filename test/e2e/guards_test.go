@@ -155,6 +155,7 @@ func TestASuccessorUndoesNoChangeToTheOldEpoch(t *testing.T) {
 	c.MoveTo(c.Cluster, c.Coordinators[0])
 	c.awaitLog(c.Coordinators[0], "reloaded the manifest")
 	c.refuses("--predecessor", "succession", "run", "--config", c.Coordinators[0].Config, "--manifest", next.ManifestPath(), "--timeout", "20s")
+	c.refuses("the successor is out of date", "manifest", "merge", "--manifest", c.ManifestPath(), "--cluster", fmt.Sprintf("%x", next.Cluster.Cluster.Manifest.Cluster().ID), next.ManifestPath())
 	c.MoveTo(next.Cluster, c.Coordinators[0])
 	c.awaitLog(c.Coordinators[0], "the successor is out of date")
 	c.MoveTo(c.Cluster, c.Coordinators[0])

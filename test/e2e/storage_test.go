@@ -177,7 +177,7 @@ func TestAFullStoreRefusesWorkAndKeepsOpenStamps(t *testing.T) {
 }
 
 func TestAnExportAnswersItsAlarm(t *testing.T) {
-	c, dir := startWithQuotas(t, 256<<10, 0), t.TempDir()
+	c, dir := startWithQuotas(t, 256<<10, 0), testcluster.Elsewhere(t)
 	n := c.Party(1)
 	c.Stop(c.Parties[4:]...)
 	for range 3 { // more than the quota in all
@@ -185,7 +185,7 @@ func TestAnExportAnswersItsAlarm(t *testing.T) {
 			c.signs(c.Keys[0])
 		}
 		c.awaitAlarm(status.ExportOverdue, 1)
-		_, err := c.Run("audit", "export", "--config", n.Config, "--dir", dir, "--compress")
+		_, err := c.Run("audit", "export", "--config", n.Config, "--dir", dir, "--compress", "--regular")
 		c.Must(err)
 		c.Await(func() error {
 			if s := c.Status(n).Storage; s.UnexportedBytes > 4<<10 || s.UnexportedLostBytes > 0 {

@@ -390,6 +390,7 @@ func TestASearchFailsAfterAHandoverThatTheManifestLacks(t *testing.T) {
 		k.pay(1)
 		k.parties[1].journal.Handover(ident.ClusterID{9}, func(error) {})
 		k.parties[1].host.Run()
+		k.pay(1)
 		k.round(everyParty...)
 		k.finds("uncovered:1 fails", rows.Query{Until: time.Now()})
 		k.finds("", rows.Query{Until: before})
