@@ -26,7 +26,7 @@ func TestDoctorKnowsAnotherPartysDataDirectory(t *testing.T) {
 
 func TestDoctorKnowsAnotherNodeAtItsAdminAddress(t *testing.T) {
 	plan := twoOfThree(2)
-	plan.Plan.Coordinators = 2
+	plan.Coordinators = 2
 	c := start(t, plan)
 	for _, pair := range [][2]*dev.Node{{c.Parties[3], c.Parties[0]}, {c.Coordinators[0], c.Parties[0]}, {c.Coordinators[0], c.Coordinators[1]}} {
 		path := pair[0].Config + ".slip"
@@ -43,7 +43,7 @@ func TestDoctorFailsAGatewayThatCouldNotStartAgain(t *testing.T) {
 	c.Must(config.Load(path, &cfg))
 	copied := c.file("tokens")
 	c.Must(os.WriteFile(copied, []byte(read(t, cfg.AllGateways()[0].TokenFile)), 0o600))
-	c.Must(os.WriteFile(path, fmt.Appendf(nil, "%s\n[[gateway]]\ntoken_file = %q\n", read(t, path), copied), 0o600))
+	c.Must(os.WriteFile(path, fmt.Appendf(nil, "%s\n[[gateway]]\ntoken_file = %q\nclient = %q\n", read(t, path), copied, cfg.AllGateways()[0].Client), 0o600))
 	c.awaitOutput(false, "hold the same token", 1, "doctor", "--offline", "--config", path)
 	c.awaitOutput(false, "refuses one of its files", 1, "doctor", "--config", path)
 }
