@@ -31,7 +31,7 @@ func HandOver(ctx context.Context, cfg *config.Coordinator, successor *manifest.
 	// The parties check this too, but those that the successor names may be gone.
 	installed, err := manifest.Load(cfg.Manifest)
 	if err == nil {
-		err = upholdsAll(successor, installed)
+		err = successor.UpholdsAll(installed)
 	}
 	if err != nil {
 		return err
@@ -104,7 +104,7 @@ func (b *bridge) LinkUp(peer ident.Peer)   { b.Step(func() { b.courier.LinkUp(pe
 func (b *bridge) LinkDown(peer ident.Peer) { b.Step(func() { b.courier.LinkDown(peer) }) }
 
 func (b *bridge) Receive(from ident.Peer, m wire.Message) {
-	if m.Type().AboutKeys() || m.Type() == wire.TypeListing {
+	if t := m.Type(); t.AboutKeys() || t == wire.TypeListing || t == wire.TypeMarkCopy || t == wire.TypeMarksKept {
 		b.Step(func() { b.courier.Receive(from, m) })
 	}
 }
