@@ -467,8 +467,8 @@ func TestAJobEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {
 			w.want("signed", sign(g))
 			time.Sleep(time.Minute)
 			w.want("signed", cancel(g))
-			w.locked(func() { w.revoked = true })
-			w.trip /= 2
+			time.Sleep(time.Minute)
+			w.locked(func() { w.revoked, w.trip = true, w.trip/2 })
 			w.want("denied", sign(g))
 		})
 	}

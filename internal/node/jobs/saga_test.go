@@ -160,6 +160,16 @@ func (s *saga) call(g *jobs.Gateway, how, n int) bool {
 	return s.judge(r.Name, known, result)
 }
 
+// ends gives a job two calls, since one may not have time to replace its ID.
+func (s *saga) ends(n int) bool {
+	for range 2 {
+		if s.call(s.gateways[0], 0, n) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *saga) lookUpAll() {
 	for n := range sagaJobs {
 		s.call(s.gateways[1], 2, n)
@@ -271,7 +281,7 @@ func (s *saga) sweep() (ended int) {
 	var requests []jobs.Request
 	var alone []bool
 	for n := range sagaJobs {
-		requests, alone = append(requests, s.request(n)), append(alone, s.call(s.gateways[0], 0, n) || s.call(s.gateways[0], 0, n))
+		requests, alone = append(requests, s.request(n)), append(alone, s.ends(n))
 	}
 	for n, r := range s.gateways[0].Sign(time.Now(), requests) {
 		if s.judge(requests[n].Name, "", r) {
@@ -305,7 +315,7 @@ func (s *saga) run() {
 		s.must(store.AcceptLoss(s.Context(), s.config(0)))
 		s.locked(func() { s.era, s.suspect, s.damaged, s.versions = s.era+1, false, false, [][]byte{s.read(0)} })
 		s.steps, s.gateways[1] = append(s.steps, "the loss is accepted"), s.startAt(0)
-		if !s.call(s.gateways[0], 0, 0) && !s.call(s.gateways[0], 0, 0) {
+		if !s.ends(0) {
 			s.fails("a job does not end", "the loss was accepted")
 		}
 	}

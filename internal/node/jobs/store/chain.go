@@ -38,8 +38,9 @@ const (
 
 	// journaled has a rollback journal, which is empty after each commit. Damage to a write-ahead log would drop
 	// commits without an error. Deleted entries are wiped, so that neither damage nor salvage can bring one back.
+	// Setting the version makes the journal at once, so that it can be shared.
 	journaled = `PRAGMA journal_mode = PERSIST; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
-BEGIN IMMEDIATE; SELECT 1 FROM ages, signers, tick, tock LIMIT 0`
+BEGIN IMMEDIATE; PRAGMA user_version = 4; SELECT 1 FROM ages, signers, tick, tock LIMIT 0`
 	// unjournaled begins a new file, which its maker syncs. No page gets a checksum until a first commit has written the header.
 	unjournaled = `PRAGMA page_size = 4096; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
 CREATE TABLE jobs (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID; CREATE TABLE ages (key BLOB PRIMARY KEY) WITHOUT ROWID;
