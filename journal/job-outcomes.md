@@ -32,6 +32,12 @@ The wait for a poll beside the spend then added nothing, and went. That poll is 
 
 A count for each transaction cannot serve a listing by key, and a count by `doctor` comes too late. So twins have the same three indexes as ended jobs. They keep the time at which the job began, since to change it would write each twice.
 
+## The seeded test
+
+`TestAJobHasOneOutcomeWhateverHappensToItsFile` puts real gateways, witnesses and files through restores, copies, damage, prunes, a failed cell and a successor. The parties are a model. At `fb8e83db`, 31 of its 100 seeds fail, by six of the bugs: a pruned job, a lost last commit, a restore that meets a journal, a stale copy's lookup, a damaged job's batch, and an old epoch's denial. 500 seeds now pass. The seed fixes the faults and delays, and not the order of goroutines.
+
+Its first form mixed a backup with the pages of two commits, and failed on the new code too. No journal has two, and no second commit follows a `cp`.
+
 ## Wrong guesses
 
 - That a transaction could store its mark first, and then seek the others. Its new number would then pass for its own last one.

@@ -175,6 +175,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Jobs (`node/jobs`)
 
+- [With the fourth party 440 ms away, no listing of jobs ended](listing-never-ends-with-a-far-party.md)
 - [A listing showed the job store's identity to every monitoring role](listing-shows-job-store-identity.md)
 - [A stale copy of the store said that a signed job "has no signature"](stale-copy-denies-signed-job.md)
 - [A job whose last commit was lost with its gateway was signed again](lost-last-commit-signs-job-again.md)

@@ -21,16 +21,13 @@ type Listed struct {
 
 // List returns a page of the jobs that have ended, and where the next begins, or nil.
 //
-// That a job is not listed is an answer too. So the parties are first asked for the marks that the store
-// must have, and a listing has every job that had ended by the time that its first page was asked for.
+// That a job is not listed is an answer too. So the page is read from a copy that has a new mark, which is then
+// settled. A listing thus has every job that had ended by the time that its first page was asked for.
 func (g *Gateway) List(arrived time.Time, span store.Span) ([]Listed, *store.Position, *service.Refusal) {
 	ctx, cancel := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
 	defer cancel()
 	if _, no := g.read(ctx, anyName); no != nil {
 		return nil, nil, no
-	}
-	if err := g.store.Show(ctx); err != nil {
-		return nil, nil, unwitnessed(err).Refusal
 	}
 	page, err := g.store.List(ctx, g.namespace, span)
 	if err != nil {

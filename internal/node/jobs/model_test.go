@@ -78,7 +78,7 @@ func (w *world) Space(string) string { return "" }
 func (w *world) Failing() error { return nil }
 
 func (w *world) List(context.Context, string, store.Span) (store.Page, error) {
-	return store.Page{}, errors.ErrUnsupported
+	return store.Page{Jobs: []store.Position{{Name: payout.Name}}}, nil
 }
 
 func (w *world) Verify(context.Context, string) error { return nil }
@@ -472,6 +472,17 @@ func TestAJobEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {
 			w.want("denied", sign(g))
 		})
 	}
+}
+
+func TestAListingEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		w.want("signed", sign(g))
+		time.Sleep(time.Minute)
+		w.trip = 700 * time.Millisecond
+		if listed, _, no := g.List(time.Now(), store.Span{}); len(listed) != 1 || listed[0].Row == nil {
+			t.Errorf("got %v and %v", listed, no)
+		}
+	})
 }
 
 func TestARefusedJobEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {
