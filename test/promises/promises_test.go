@@ -382,3 +382,21 @@ func TestEveryCheckIsDocumented(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTwoSignersThatWereKilledAtOnceMayLackAClaim(t *testing.T) {
+	for _, x := range []struct {
+		lacking, killed int
+		after           time.Duration
+		holds           bool
+	}{{2, 2, 0, true}, {2, 1, 0, false}, {3, 3, 0, false}, {1, 1, recovery, false}} {
+		f := newFake()
+		c := f.sign(f.fresh(quiet))
+		for _, s := range f.Shares[len(f.Shares)-x.killed:] {
+			f.Faults = append(f.Faults, fault{Kind: killed, Node: s.Party, Time: span{c.Time.To + x.after, never}})
+		}
+		f.Shares = f.Shares[:len(f.Shares)-x.lacking]
+		if broken := report(io.Discard, &f.record, true, 5); slices.Contains(broken, "audit") == x.holds {
+			t.Errorf("%+v breaks %v", x, broken)
+		}
+	}
+}

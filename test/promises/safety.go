@@ -181,6 +181,17 @@ func keysKept(h *history, v *verdict) {
 	}
 }
 
+// diedWithClaim counts the parties that were killed as an ID was signed, and whose exports lack it. Shares leave once two of the four have synced the claim.
+func (h *history) diedWithClaim(id string) int {
+	var died set
+	for _, f := range h.Faults {
+		if first := h.signature[id]; first != nil && f.Kind == killed && slices.Contains(allParties(), f.Node) && h.born(id) <= f.Time.From && f.Time.From <= first.Time.To+prompt {
+			died |= setOf(f.Node)
+		}
+	}
+	return (died &^ h.signers[digestOf(id)]).size()
+}
+
 func auditHolds(h *history, v *verdict) {
 	if h.Remote {
 		return
@@ -213,7 +224,7 @@ func auditHolds(h *history, v *verdict) {
 			continue
 		}
 		if shown := h.signers[digestOf(c.ID)].size(); c.signed() {
-			v.require(shown >= threshold, "only %d exports show %v", shown, c)
+			v.require(shown >= threshold || shown >= 2 && shown+h.diedWithClaim(c.ID) >= threshold, "only %d exports show %v", shown, c)
 		} else if c.Outcome == neverSigned {
 			v.require(releasers[digestOf(c.ID)].size() < threshold, "four parties released shares: %v", c)
 		} else if c.Earns != "" && c.Disputed { // a party that admits it may never learn how its batch ended

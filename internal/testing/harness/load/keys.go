@@ -40,6 +40,11 @@ func (c *Client) KeysFrom(ctx context.Context, coordinators []Coordinator, first
 		labels[i] = label(first + i)
 	}
 	keys, err := sdk.CreateKeys(ctx, "", labels, nil)
+	// Parties that are ready may have yet to be reached by a coordinator, which then refuses at once.
+	for deadline := time.Now().Add(cfg.Timeout); errors.Is(err, client.ErrRetry) && ctx.Err() == nil && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+		keys, err = sdk.CreateKeys(ctx, "", labels, nil)
+	}
 	ids := make([]client.KeyID, len(keys))
 	for i, key := range keys {
 		ids[i] = key.ID
