@@ -4,6 +4,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
+- [Marks that are made after a handover reach the successor only through a coordinator that both epochs list](marks-after-handover-need-a-carrier.md)
 - [`SignJob` signs again after `sqlstore`'s database goes back to a snapshot in place](sqlstore-restored-in-place-signs-again.md)
 - [An ID that ran out of time under narrowed ballots stays in doubt if parties then restart](lapsed-ballots-leave-doubt.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
@@ -67,6 +68,11 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### The balancer and deployment (`deploy`)
 
+- [The balancer gave a 504 to an upload that stalled for 1.5 s](balancer-gives-up-stalled-upload.md)
+- [One lost DNS record stopped the balancer, which never followed a new address](balancer-resolves-gateway-names-once.md)
+- [One caller's slow refusals made the balancer refuse the rest](listing-trips-the-balancers-brake.md)
+- [Under systemd, a party did not start while its backup storage was down](party-needs-its-backup-storage.md)
+- [Running `install.sh` again undid edits to the units](install-again-undoes-edits-to-units.md)
 - [Abandoned runs are still dealt, faster than a party can deal them](abandoned-runs-are-still-dealt.md)
 - [With three parties down, one outbid request holds up its whole batch](outbid-row-holds-up-its-batch.md)
 - [A fork that stays linked is never shown what its twin has gained](linked-fork-is-never-compared-again.md)
@@ -96,6 +102,23 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Clients (`client`, `internal/caller`, `packages`, `examples`)
 
+- [The Bitcoin example failed on a large PSBT](large-psbt-never-signs.md)
+- [The PSBT example failed on four ordinary PSBTs](psbt-example-fails-on-ordinary-psbts.md)
+- [Lookups of an unfinished job starved the Go SDK's retries](unfinished-lookups-starve-go-retries.md)
+- [With a token, the command ignored the manifest's curve](manifest-does-not-name-curve-for-token.md)
+- [With the wrong curve, the packages threw a library's own error](wrong-curve-gives-librarys-error.md)
+- [Taproot jobs blocked the event loop for seconds](async-taproot-jobs-block-the-loop.md)
+- [The Python package read the whole CA store for each TLS connection](python-reloads-ca-store-for-each-connection.md)
+- [One job that kept getting `retry` stopped the rest of a `signBatch`](one-job-stops-rest-of-signbatch.md)
+- [In an outage, `AsyncClient` calls waited many times their timeout](async-client-waits-past-its-timeout.md)
+- [The packages' `Approver` took a damaged secret, or a node's](packages-approve-with-a-damaged-secret.md)
+- [The Go SDK and the command took a standby gateway's denial as final](go-sdk-takes-a-standbys-denial.md)
+- [One repeated target stopped the packages' freeze part way](packages-refuse-a-repeated-freeze-target.md)
+- [While a cell was down, only the first batch of a freeze was sent](packages-freeze-only-first-500.md)
+- [A cancelled `AsyncClient.thaw` ended a later freeze](cancelled-async-thaw-ends-later-freeze.md)
+- [`AsyncClient` signed what a buffer held later](async-client-signs-reused-buffer.md)
+- [`oncesig sign` signed a sighash's hex digits as text](command-signs-hex-sighash-as-text.md)
+- [`deriveKey` gave a Bitcoin key a child that nobody can spend from](offline-derive-gives-unspendable-taproot-key.md)
 - [The example workers gave two jobs one request ID](example-workers-share-an-id.md)
 - [The example workers used a stored value whose directory might not be synced](example-workers-trust-unsynced-link.md)
 - [After a failure, the SDK could take a far coordinator for a near one](far-coordinator-seems-near.md)
@@ -151,6 +174,26 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Jobs (`node/jobs`)
 
+- [With the fourth party 440 ms away, no listing of jobs ended](listing-never-ends-with-a-far-party.md)
+- [A listing showed the job store's identity to every monitoring role](listing-shows-job-store-identity.md)
+- [A stale copy of the store said that a signed job "has no signature"](stale-copy-denies-signed-job.md)
+- [A job whose last commit was lost with its gateway was signed again](lost-last-commit-signs-job-again.md)
+- [A file of jobs that was restored after a crash passed the witness](crashed-journal-hides-restored-file.md)
+- [A restore beside busy gateways went unseen](restore-under-load-hides-lost-jobs.md)
+- [With `data_checksums`, a zeroed page had its jobs signed again](zeroed-page-signs-jobs-again.md)
+- [A flipped bit in a migrated job gave wrong answers](migrated-jobs-have-no-checksum.md)
+- [One damaged job kept every other job of its batch from ending](damaged-job-fails-its-whole-batch.md)
+- [A job store that went back during the upgrade from 0.7.0 signed its jobs again](upgrade-forgets-that-store-lost-jobs.md)
+- [After a succession, an unfinished job was denied by the old epoch's policies](old-epoch-denies-unfinished-job.md)
+- [A pruned job was signed again, even one that was `never_signed`](pruned-job-is-signed-again.md)
+- [`jobs prune` did not end while the old traffic was steady](prune-never-ends-under-steady-traffic.md)
+- [With PostgreSQL's disk full, every job failed and the gateway looked healthy](full-database-looks-healthy.md)
+- [A listing of jobs could wait five seconds for a frozen database](listing-waits-five-seconds-for-the-store.md)
+- [A listing of jobs took an empty `job_space`](listing-takes-empty-job-space.md)
+- [`REINDEX` deadlocked, `doctor` misjudged standbys, and a listing by key had no children](five-faults-of-running-a-job-store.md)
+- [A party that returned with 256 old marks dropped the newest, and counted as level](returning-party-drops-newest-mark.md)
+- [A successor with new coordinators never got the marks](successor-never-gets-the-marks.md)
+- [With two distant cells, two primaries each signed a job](distant-cells-let-two-primaries-sign.md)
 - [`jobs accept-loss` dropped intact jobs of a damaged 0.6.0 file](accept-loss-drops-intact-old-jobs.md)
 - [After a clock had gone back, `jobs accept-loss` did not bring jobs back](accept-loss-trusts-the-clock.md)
 - [A cold snapshot that started at a new address signed lost jobs again](cold-snapshot-at-new-address-signs-again.md)
@@ -279,6 +322,15 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Audit (`ops/audit`, `party/journal`)
 
+- [A key's events left out, in silence, that its child was disabled](audit-omits-disabled-child.md)
+- [With one party's exports missing, `audit find` vouched for too late a time](audit-vouches-past-its-exports.md)
+- [`audit find` said "not signed" after a handover that its exports recorded](audit-ignores-handover-that-it-reads.md)
+- [`audit find --until` said "not signed" of a time before its first export](audit-denies-what-precedes-its-exports.md)
+- [`audit find --path m/0/5/tr` said that nothing was signed](audit-denies-signature-for-misspelt-path.md)
+- [`audit find --events` said that a frozen Bitcoin address was never frozen](audit-hides-freeze-of-bitcoin-address.md)
+- [The audit dated a signature inside a freeze that had held](audit-dates-signature-inside-freeze.md)
+- [An export on the party's own device counted as a safe copy](export-on-own-device-counts-as-safe.md)
+- [A trial audit export let the party delete its records](trial-export-lets-party-delete-its-audit.md)
 - [After a succession, `audit verify` called every sound old export bad](audit-accuses-old-epoch.md)
 - [One `audit export` as root stopped the timer's exports for good](audit-export-by-root-stops-timer.md)
 - [`audit export` signed an empty export while the journal's volume was away](audit-export-without-journal-volume.md)
@@ -333,6 +385,15 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Succession, import and export (`keys/succession`, `keys/importing`, `keys/export`)
 
+- [A restart made a coordinator take the outdated successor that it had refused](restart-takes-outdated-successor.md)
+- [`succession finish` could not be repeated once it had destroyed a `--destroy` file](finish-cannot-be-repeated.md)
+- [The refresh's check could not export with a clear secret beside a sealed one](check-cannot-export-clear-and-sealed.md)
+- [`succession check` failed while clients made keys](check-fails-while-keys-are-made.md)
+- [A refresh broke the old party on a host that also had a coordinator](refresh-breaks-party-beside-coordinator.md)
+- [An old party that copied signatures began the wait to retire again](restart-begins-the-wait-to-retire-again.md)
+- [A successor took a removed cell's number](successor-takes-removed-cells-number.md)
+- [A second `party pin` ignored `--like` in silence](second-pin-ignores-like.md)
+- [A killed `keys export receive` left shares in the clear](killed-receive-leaves-shares.md)
 - [`policy await` waited for a retired epoch, and gave no way forward](await-asks-retired-epoch.md)
 - [`policy await` confirmed a revocation while another epoch could still sign](await-ignores-other-epoch.md)
 - [`policy await` left the old epoch out once a retirement was signed](await-trusts-undelivered-retirement.md)
@@ -399,6 +460,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Policies and manifests (`trust`, `peers/relay`)
 
+- [After `deny-group CLIENT '*'`, `policy await` said that nobody had revoked](await-never-sees-all-groups-denied.md)
 - [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](approver-list-stalls-all-parties.md)
 - [With one party down, `policy await --group` could fail for as long as it stayed down](await-of-a-group-needs-all-seven.md)
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](cut-off-party-serves-revoked-client.md)
@@ -610,6 +672,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### The API (`node/apiserver`, `node/transit`)
 
+- [A read-only token could not read through Vault's API](read-only-token-cannot-read-through-vault.md)
 - [After the parties had stalled for a moment, every gateway failed `/readyz` for a second more](all-gateways-stay-unready-after-parties-stall.md)
 - [`doctor` said ok for a gateway whose `jobs.note` stopped every job](doctor-passes-gateway-without-note.md)
 - [A gRPC reply that was dropped unread came out as `INTERNAL`](dropped-reply-is-internal.md)
@@ -721,6 +784,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Commands, configuration and the rest
 
+- [`doctor` said that a dead node was ready, if another had its admin address](doctor-takes-another-node-for-its-own.md)
+- [`doctor` passed a gateway that could not start again](doctor-passes-gateway-that-cannot-start.md)
+- [`jobs list --format csv` spoilt one signature in 64](csv-list-spoils-signatures.md)
 - [Any user of a host could drain its party](any-user-drains-a-party.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](busy-machine-one-thread.md)
 - [A changed message is told to go on under a new ID while the original can still be signed](changed-message-told-new-id.md)

@@ -77,9 +77,11 @@ func (w *world) Space(string) string { return "" }
 
 func (w *world) Failing() error { return nil }
 
-func (w *world) List(string, store.Span) (store.Page, error) {
-	return store.Page{}, errors.ErrUnsupported
+func (w *world) List(context.Context, string, store.Span) (store.Page, error) {
+	return store.Page{Jobs: []store.Position{{Name: payout.Name}}}, nil
 }
+
+func (w *world) Verify(context.Context, string) error { return nil }
 
 func (w *world) Refresh(context.Context) error { return nil }
 
@@ -407,6 +409,21 @@ func TestAJobLeavesADeadCellAtOnceAndABusyOneLater(t *testing.T) {
 	})
 }
 
+func TestAJobLeavesAnEpochThatDeniesWhatTheNewestAllows(t *testing.T) {
+	for outcome, call := range map[string]func(*jobs.Gateway) jobs.Result{"signed": sign, "withdrawn": cancel} {
+		inWorld(t, func(w *world, g *jobs.Gateway) {
+			first := w.begin(g)
+			w.refuse(service.Refusal{Code: service.Denied}, func(call *service.Call) bool { return call.ID.Stamp.Cell == 0 })
+			w.cell, w.disabled = 1, true
+			if w.want("denied", call(g)); w.row.ID != first {
+				t.Error("the job gave up its ID, though every epoch denies it")
+			}
+			w.locked(func() { w.disabled = false })
+			w.want(outcome, call(g))
+		})
+	}
+}
+
 func TestACancelEndsWithoutACellThatStaysDown(t *testing.T) {
 	for outcome, returns := range map[string]bool{"withdrawn": false, "never_signed": true} {
 		inWorld(t, func(w *world, g *jobs.Gateway) {
@@ -450,11 +467,22 @@ func TestAJobEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {
 			w.want("signed", sign(g))
 			time.Sleep(time.Minute)
 			w.want("signed", cancel(g))
-			w.locked(func() { w.revoked = true })
-			w.trip /= 2
+			time.Sleep(time.Minute)
+			w.locked(func() { w.revoked, w.trip = true, w.trip/2 })
 			w.want("denied", sign(g))
 		})
 	}
+}
+
+func TestAListingEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		w.want("signed", sign(g))
+		time.Sleep(time.Minute)
+		w.trip = 700 * time.Millisecond
+		if listed, _, no := g.List(time.Now(), store.Span{}); len(listed) != 1 || listed[0].Row == nil {
+			t.Errorf("got %v and %v", listed, no)
+		}
+	})
 }
 
 func TestARefusedJobEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {

@@ -63,6 +63,8 @@ type Options struct {
 	Progress func(doing string, done, total int)
 	// After is an earlier export, from whose last group on this one is made.
 	After *Cursor
+	// Alone says that only After's series counts, and not what the regular one has let the party delete.
+	Alone bool
 	// Compress packs the groups, and gzips the whole.
 	Compress bool
 }
@@ -82,16 +84,12 @@ func Export(ctx context.Context, w io.Writer, src Source, o Options) (Exported, 
 }
 
 func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported, error) {
-	if entries, err := os.ReadDir(src.DataDir); err != nil {
-		return Exported{}, fmt.Errorf("data directory: %w", err)
-	} else if !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" && e.Name() != CountName }) {
-		return Exported{}, fmt.Errorf("%s is empty, so no party has run there; is its volume mounted?", src.DataDir)
-	}
-	if err := disk.CheckMounts(src.DataDir, journal.Dir); err != nil {
+	x, err := newExporter(src)
+	if err != nil {
 		return Exported{}, err
 	}
 	hash := sha256.New()
-	x := &exporter{Source: src, box: seal.NewBox(src.Secret.Sealing(), src.Secret.Number, src.Cell), out: newWriter(io.MultiWriter(w, hash))}
+	x.out = newWriter(io.MultiWriter(w, hash))
 	number, release := src.takeNumber()
 	defer release()
 	x.First = number == 1
@@ -99,7 +97,6 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 		Format: formatName, Cluster: hex32(src.Secret.Cluster()), Cell: src.Cell, Party: src.Secret.Number,
 		Started: time.Now().UTC(), Number: number, Copy: src.Copy, Packed: o.Compress,
 	}
-	var err error
 	if x.pending, err = wal.ReadPending(logFiles(src.DataDir), x.box); err != nil {
 		return Exported{}, err
 	}
@@ -121,7 +118,7 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 	if err := x.pin(segments); err != nil {
 		return Exported{}, err
 	}
-	x.exported, x.after = lastExported(src, o.After), head.After
+	x.exported, x.after = lastExported(src, o), head.After
 	x.trimmed = len(segments) > 0 && segments[0].Number > x.exported
 	x.out.begin(head)
 	segments = slices.DeleteFunc(segments, func(s journal.Segment) bool { return s.Number < from.Segment })
@@ -146,9 +143,12 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 }
 
 // lastExported is the segment in which the cursor's export ended, or else the last regular one.
-func lastExported(src Source, after *Cursor) uint64 {
-	if after != nil {
-		return after.end.Segment
+func lastExported(src Source, o Options) uint64 {
+	if o.After != nil {
+		return o.After.end.Segment
+	}
+	if o.Alone {
+		return 0
 	}
 	text, _ := os.ReadFile(filepath.Join(src.DataDir, journal.MarkName)) // without one, nothing was exported
 	return journal.ParseMark(text).Segment
@@ -168,6 +168,15 @@ type exporter struct {
 
 	exported, after uint64 // the segment in which the last export ended, and the groups that it had
 	trimmed         bool   // that segment is gone
+}
+
+func newExporter(src Source) (*exporter, error) {
+	if entries, err := os.ReadDir(src.DataDir); err != nil {
+		return nil, fmt.Errorf("data directory: %w", err)
+	} else if !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" && e.Name() != CountName }) {
+		return nil, fmt.Errorf("%s is empty, so no party has run there; is its volume mounted?", src.DataDir)
+	}
+	return &exporter{Source: src, box: seal.NewBox(src.Secret.Sealing(), src.Secret.Number, src.Cell)}, disk.CheckMounts(src.DataDir, journal.Dir)
 }
 
 // logFiles is a wal.Source for a data directory.
