@@ -4,7 +4,7 @@
 
 **Cause.** PostgreSQL takes a page of zeros for a new one, and the store kept no twins on such a server. An index scan passes over a row that is gone.
 
-**Fix.** Every job has a twin. Twins have the listings' indexes too, and a page lists one that is alone as `damaged`, at the time that its job began.
+**Fix.** Every job has a twin. Twins have the listings' indexes too, and a page lists one that is alone as `damaged`, at the time that its job began. Once the page has been used again, the indexes lead to other jobs, and such a listing is refused until `REINDEX`.
 
 **Test.** `TestABadPageIsNoticedByItsJobsAndNoOthers` in `test/interop`.
 

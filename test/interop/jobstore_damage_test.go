@@ -94,6 +94,18 @@ func TestABadPageIsNoticedByItsJobsAndNoOthers(t *testing.T) {
 					t.Errorf("%+v lists %d jobs", span, len(all))
 				}
 			}
+
+			d.execute("VACUUM (DISABLE_PAGE_SKIPPING) oncesig_gateway_jobs") // after which new jobs take that page
+			s.another().race("later", jobs, false)
+			s.want("!:", "ours", offer(lost[0], "", "2", ""))
+			span := store.Span{Until: store.EndOfTime, Limit: 160}
+			if _, err := s.List(t.Context(), "ours", span); !errors.Is(err, store.ErrDamagedRow) {
+				t.Errorf("with an index that leads to other jobs, a listing gave %v", err)
+			}
+			d.execute("REINDEX TABLE oncesig_gateway_jobs")
+			if all, _ := s.listed(span); len(all) != 2*jobs+1 {
+				t.Errorf("after the cure, it has %d jobs", len(all))
+			}
 		})
 	}
 }

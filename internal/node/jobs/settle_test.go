@@ -369,6 +369,39 @@ func TestThePartiesDropTheMarksOfGatewaysThatHaveEnded(t *testing.T) {
 	})
 }
 
+// overflowing is parties that fail every poll while any has too many marks.
+type overflowing struct{ *copies }
+
+func (o overflowing) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed) error {
+	err := o.copies.ShowMarks(ctx, g, marks)
+	o.locked(func() {
+		if slices.ContainsFunc(o.lists[:], func(l list) bool { return len(l) >= 240 }) {
+			err = &service.Refusal{Code: service.Retry}
+		}
+	})
+	return err
+}
+
+func TestJobsGoOnAfterThePartiesListsHaveOverflowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCopies(t, 0)
+		for writer := range byte(250) {
+			old := mark.NewKey("ours").Sign(mark.Mark{Writer: mark.Writer{0, writer}, Number: 1}, nil)
+			for p := range c.lists {
+				c.lists[p].add(old)
+			}
+			c.stores[0].marks[old.Writer] = 1
+		}
+		r := &run{copies: c, Witness: witness.New("ours", overflowing{c}), at: func() int { return 0 }, slot: make(chan mark.Mark, 1)}
+		r.slot <- mark.Mark{Writer: mark.Writer{1}}
+		g := jobs.New(r, "ours", c)
+		for range 30 {
+			sign(g)
+		}
+		c.want("signed", sign(g))
+	})
+}
+
 func TestATransactionNeedNotFindAgainWhatAnEarlierOneFound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCopies(t, 0)

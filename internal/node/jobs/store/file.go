@@ -179,21 +179,22 @@ func (t *chain) raise(key []byte, to int64) error {
 	return t.set(at, key, numberOf(to))
 }
 
-func (t *chain) times() (accepted, lacked int64, _ error) {
-	_, accepted, acceptedErr := t.number(acceptedKey)
+// times returns the two that the file has, but the later of lacked and that of any required mark which it lacks.
+func (t *chain) times(required ...mark.Mark) (accepted, lacked int64, _ error) {
+	_, accepted, err := t.number(acceptedKey)
 	_, lacked, lackedErr := t.number(lackedKey)
-	return max(accepted, 0), lacked, cmp.Or(acceptedErr, lackedErr)
-}
-
-// admit stores a transaction's mark, unless the file lacks a required one, or has been found to. It then records that.
-func (t *chain) admit(own *mark.Mark, required []mark.Mark) (bool, error) {
-	accepted, lacked, err := t.times()
 	for _, m := range required {
 		_, number, findErr := t.number(markKey(m.Writer))
 		if err = cmp.Or(err, findErr); number < int64(m.Number) {
 			lacked = max(lacked, m.Time)
 		}
 	}
+	return max(accepted, 0), lacked, cmp.Or(err, lackedErr)
+}
+
+// admit stores a transaction's mark, unless the file lacks a required one, or has been found to. It then records that.
+func (t *chain) admit(own *mark.Mark, required []mark.Mark) (bool, error) {
+	accepted, lacked, err := t.times(required...)
 	switch {
 	case err != nil:
 		return false, err
@@ -263,7 +264,23 @@ func checkRoom(path string) error {
 	return nil
 }
 
-func (f *file) verify(ctx context.Context, w *writer) error { return f.check(ctx, w, false) }
+// verify only reads, which takes no sync. If anything is amiss, a check says what.
+func (f *file) verify(ctx context.Context, w *writer) error {
+	_, err := inTurn(ctx, f, 0, func(*os.File, int64) (any, error) {
+		return nil, w.try(false, func(_ *mark.Mark, required []mark.Mark) error {
+			return runChain(f.path, "BEGIN", func(t *chain) error {
+				if accepted, lacked, err := t.times(required...); err != nil || lacked >= accepted {
+					return ErrLost
+				}
+				return nil
+			})
+		})
+	})
+	if err != nil {
+		return f.check(ctx, w, false)
+	}
+	return nil
+}
 
 func (f *file) swap(ctx context.Context, w *writer, writes []Write) ([]Row, error) {
 	return inTurn(ctx, f, 0, func(locked *os.File, _ int64) ([]Row, error) { return f.witnessed(locked, w, writes) })

@@ -93,15 +93,17 @@ func (p *postgres) list(ctx context.Context, required []mark.Mark, namespace str
 	var batch pgconn.Batch
 	batch.ExecParams(`SELECT set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true),
 	set_config('enable_sort', 'off', true), set_config('jit', 'off', true), `+p.checkOurs(), nil, nil, nil, nil)
-	// A row says whether it is listed, and whether the page must end there. One with no name is a mark that is lacking.
+	// A row says whether it is listed, and whether the page must end there. Once a zeroed page has been used
+	// again, the indexes lead to other jobs than their own, and so out of order. A twin then finds another name.
 	batch.ExecParams(fmt.Sprintf(`WITH ended AS (%[1]s ORDER BY written, name LIMIT %[2]d),
 twins AS (%[3]s AND written <= (SELECT CASE count(*) WHEN %[2]d THEN max(written) ELSE 'infinity' END FROM ended) ORDER BY written, name LIMIT %[4]d)
-SELECT (extract(epoch FROM written) * 1e6)::bigint, name, listed, last FROM (
-	SELECT written, name, true, false FROM ended
-	UNION ALL SELECT written, name, NOT %[5]s, row_number() OVER () = %[4]d FROM twins AS w
-	UNION ALL SELECT NULL, NULL, true, true FROM unnest($7) AS m WHERE substr(m, 25) >= int8send(coalesce(%[6]s, 0)) AND NOT %[7]s
-	OFFSET 0) AS found (written, name, listed, last) WHERE listed OR last`,
-		from("ended", index.ended), span.Limit, from("twin", index.twin), twinsInPage, hasRow("'ended', 'open'"), timeOf("accepted"), hasMark("ended")),
+SELECT (extract(epoch FROM written) * 1e6)::bigint, name, listed, last, fault FROM (
+	SELECT written, name, true, false, NULL FROM ended
+	UNION ALL SELECT w.written, w.name, j.name IS NULL, row_number() OVER () = %[4]d, CASE WHEN j.name <> w.name THEN '`+badPageState+`' END FROM twins AS w
+		LEFT JOIN LATERAL (SELECT name FROM %[5]s WHERE kind IN ('ended', 'open') AND namespace = w.namespace AND name = w.name LIMIT 1) AS j ON true
+	UNION ALL SELECT NULL, NULL, true, true, '`+lostState+`' FROM unnest($7) AS m WHERE substr(m, 25) >= int8send(coalesce(%[6]s, 0)) AND NOT %[7]s
+	OFFSET 0) AS found (written, name, listed, last, fault) WHERE listed OR last OR fault IS NOT NULL`,
+		from("ended", index.ended), span.Limit, from("twin", index.twin), twinsInPage, table, timeOf("accepted"), hasMark("ended")),
 		[][]byte{[]byte(namespace), numberOf(span.After.Ended), append([]byte{}, span.After.Name...), numberOf(span.Until), key, append([]byte{}, span.Path...), arrayOf(required)},
 		[]uint32{bytea, bigint, bytea, bigint, bytea, bytea, byteaArray}, inBinary, inBinary)
 	var rows [][][]byte
@@ -116,8 +118,8 @@ SELECT (extract(epoch FROM written) * 1e6)::bigint, name, listed, last FROM (
 		return page, p.explain(ctx, err)
 	}
 	for _, row := range rows {
-		if row[1] == nil {
-			return Page{}, ErrLost
+		if row[4] != nil {
+			return Page{}, causes[string(row[4])]
 		}
 		at := Position{int64(binary.BigEndian.Uint64(row[0])), string(row[1])}
 		if row[2][0] != 0 {

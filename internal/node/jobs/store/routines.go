@@ -19,16 +19,17 @@ const (
 	noFsyncState  = "OS003"
 	unloggedState = "OS004"
 	earlierState  = "OS005"
+	badPageState  = "XX001" // the server's own
 )
 
 // causes are the errors that some SQLSTATEs stand for.
 var causes = map[string]error{
 	lostState: ErrLost, foreignState: ErrForeign, noFsyncState: durable.ErrNoFsync, unloggedState: durable.ErrUnlogged, earlierState: ErrEarlier,
-	"XX001": ErrDamagedRow, // a bad page
-	"XX002": ErrDamagedRow, // of an index
-	"42P01": ErrForeign,    // no such table
-	"42883": ErrEarlier,    // no such routine
-	"42703": ErrEarlier,    // no such column
+	badPageState: ErrDamagedRow,
+	"XX002":      ErrDamagedRow, // a bad index
+	"42P01":      ErrForeign,    // no such table
+	"42883":      ErrEarlier,    // no such routine
+	"42703":      ErrEarlier,    // no such column
 }
 
 // eachWrite is a table of the writes' places, and their jobs.

@@ -322,7 +322,7 @@ func (s *Store) commit(writes []Write) (rows []Row, err error) {
 func (s *Store) swap(ctx context.Context, w *writer, writes []Write) ([]Row, error) {
 	rows, err := s.db.swap(ctx, w, writes)
 	if damageIn(err) != nil {
-		if err := s.db.verify(ctx, w); err != nil { // it touches them all
+		if err := s.db.check(ctx, w, false); err != nil { // it touches them all
 			return nil, err
 		}
 		rows, err = s.halve(ctx, w, writes, err)

@@ -148,8 +148,15 @@ func (w *Witness) allShown() bool { return w.witnessed == w.confirmed }
 
 // Refresh asks the parties, unless they have just been heard. It comes before a call's first transaction. Otherwise
 // a gateway that has been away could leave a mark in a stale copy, which would stop the sound one too.
+// Parties whose lists are full fail every poll, though they show those lists. Only transactions can then name the marks to drop.
 func (w *Witness) Refresh(ctx context.Context) error {
-	return w.pollUnless(func() bool { return time.Since(w.heard) < freshness }).wait(ctx)
+	err := w.pollUnless(func() bool { return time.Since(w.heard) < freshness }).wait(ctx)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.others) > nearlyFull && ctx.Err() == nil {
+		return nil
+	}
+	return err
 }
 
 // Run shows the marks that no job waits for, such as those that bind names, and keeps asking
