@@ -8,6 +8,6 @@
 
 **Test.** `TestABadPageIsNoticedByItsJobsAndNoOthers` in `test/interop`.
 
-**Cost.** See [the design](../job-outcomes.md). A page whose checksum fails still fails its page of a listing, which `since` can pass.
+**Cost.** See [the design](../job-outcomes.md). A page whose checksum fails still fails its page of a listing, which `since` can pass. Until `REINDEX`, PostgreSQL itself may refuse new jobs whose entries fall beside the lost ones in an index; 8 of 300 in one run.
 
 State: fixed

@@ -94,19 +94,35 @@ func TestABadPageIsNoticedByItsJobsAndNoOthers(t *testing.T) {
 					t.Errorf("%+v lists %d jobs", span, len(all))
 				}
 			}
-
-			d.execute("VACUUM (DISABLE_PAGE_SKIPPING) oncesig_gateway_jobs") // after which new jobs take that page
-			s.another().race("later", jobs, false)
-			s.want("!:", "ours", offer(lost[0], "", "2", ""))
-			span := store.Span{Until: store.EndOfTime, Limit: 160}
-			if _, err := s.List(t.Context(), "ours", span); !errors.Is(err, store.ErrDamagedRow) {
-				t.Errorf("with an index that leads to other jobs, a listing gave %v", err)
-			}
-			d.execute("REINDEX TABLE oncesig_gateway_jobs")
-			if all, _ := s.listed(span); len(all) != 2*jobs+1 {
-				t.Errorf("after the cure, it has %d jobs", len(all))
-			}
 		})
+	}
+}
+
+func TestAZeroedPageThatNewJobsHaveTakenMisleadsNoListing(t *testing.T) {
+	t.Parallel()
+	d := startCheckedPostgres(t, "autovacuum=off")
+	s := d.makeStore(postgresPort)
+	add := func(name string, jobs int) {
+		for n := range jobs {
+			s.want("1:end", "ours", offer(fmt.Sprint(name, n), "", "1", "end"))
+		}
+	}
+	add("payout-", 120)
+	d.execute("VACUUM FULL oncesig_gateway_jobs")
+	d.spoil("oncesig_gateway_jobs_ended", func(pages []byte) []byte {
+		clear(pages[bytes.Index(pages, []byte("payout-60"))&^8191:][:8192])
+		return pages
+	})
+	d.execute("VACUUM (DISABLE_PAGE_SKIPPING) oncesig_gateway_jobs")
+	add("later-", 60)
+	span := store.Span{Until: store.EndOfTime, Limit: 100}
+	if _, err := s.List(t.Context(), "ours", span); !errors.Is(err, store.ErrDamagedRow) {
+		t.Errorf("it gave %v", err)
+	}
+	s.want("!:", "ours", offer("payout-60", "", "2", ""))
+	d.execute("REINDEX TABLE oncesig_gateway_jobs")
+	if all, _ := s.listed(span); len(all) != 180 {
+		t.Errorf("after the cure, it has %d jobs", len(all))
 	}
 }
 
