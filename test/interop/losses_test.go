@@ -375,10 +375,14 @@ func TestAStoreIsVerifiedOnlyIfItHasEveryMark(t *testing.T) {
 	inEachStore(t, func(t *testing.T, s jobStore) {
 		s.want("1:", "ours", offer("a", "", "1", ""))
 		s.another().want("1:", "ours", offer("b", "", "1", ""))
-		s.must(s.Verify(t.Context(), "ours"))
+		for _, s.witness.crowd = range []int{0, 99} {
+			s.must(s.Verify(t.Context(), "ours"))
+		}
 		s.witness.Confirmed(mark.Mark{Writer: mark.Writer{9}, Number: 1, Time: time.Now().UnixMicro()}, nil)
-		if err := s.Verify(t.Context(), "ours"); !errors.Is(err, store.ErrLost) {
-			t.Errorf("with another copy's mark it gave %v", err)
+		for _, s.witness.crowd = range []int{0, 99} {
+			if err := s.Verify(t.Context(), "ours"); !errors.Is(err, store.ErrLost) {
+				t.Errorf("with another copy's mark it gave %v", err)
+			}
 		}
 	})
 }
