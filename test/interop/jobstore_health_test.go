@@ -158,6 +158,24 @@ func TestAStoreThatCanEndNoJobIsFailingThoughItAnswersReads(t *testing.T) {
 	s.awaitHealth(nil)
 }
 
+// The trigger stands in for a bad page at the end of one namespace's part of an index.
+func TestAStoreWhoseDamageEndsNoNewJobIsFailing(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s := d.makeStore(postgresPort)
+	s.watch()
+	s.awaitHealth(nil)
+	d.execute("CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE index_corrupted; END'",
+		"CREATE TRIGGER bad_page BEFORE INSERT ON oncesig_gateway_jobs_ended FOR EACH ROW WHEN (new.namespace = 'ours') EXECUTE FUNCTION refuse()")
+	for end := time.Now().Add(testcluster.Patience); !errors.Is(s.Failing(), store.ErrDamagedRow); time.Sleep(50 * time.Millisecond) {
+		if _, err := s.try("ours", offer("a", "", "1", "end")); err == nil || time.Now().After(end) {
+			t.Fatalf("it looks healthy, and a job gave %v", err)
+		}
+	}
+	d.execute("DROP TRIGGER bad_page ON oncesig_gateway_jobs_ended")
+	s.awaitHealth(nil)
+}
+
 func TestAListingEndsWithItsCallAndLeavesConnectionsForJobs(t *testing.T) {
 	t.Parallel()
 	d := startPostgres(t)

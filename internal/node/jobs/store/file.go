@@ -264,22 +264,30 @@ func checkRoom(path string) error {
 	return nil
 }
 
-// verify only reads, which takes no sync. If anything is amiss, a check says what.
+// verify leaves it to a check to say what is amiss, and to record a loss.
 func (f *file) verify(ctx context.Context, w *writer) error {
-	_, err := inTurn(ctx, f, 0, func(*os.File, int64) (any, error) {
-		return nil, w.try(false, func(_ *mark.Mark, required []mark.Mark) error {
-			return runChain(f.path, "BEGIN", func(t *chain) error {
-				if accepted, lacked, err := t.times(required...); err != nil || lacked >= accepted {
-					return ErrLost
-				}
-				return nil
-			})
-		})
-	})
-	if err != nil {
+	if _, err := reading(ctx, f, w.witness.Required(), func(*chain) (any, error) { return nil, nil }); err != nil {
 		return f.check(ctx, w, false)
 	}
 	return nil
+}
+
+// reading takes no sync. It follows a transaction, whose mark is among those required.
+func reading[T any](ctx context.Context, f *file, required []mark.Mark, do func(*chain) (T, error)) (T, error) {
+	return inTurn(ctx, f, 0, func(*os.File, int64) (result T, err error) {
+		err = runChain(f.path, "BEGIN", func(t *chain) error {
+			accepted, lacked, err := t.times(required...)
+			if err != nil || lacked >= accepted {
+				return cmp.Or(err, ErrLost)
+			}
+			result, err = do(t)
+			return cmp.Or(err, errEnough)
+		})
+		if errors.Is(err, errEnough) {
+			err = nil
+		}
+		return result, err
+	})
 }
 
 func (f *file) swap(ctx context.Context, w *writer, writes []Write) ([]Row, error) {

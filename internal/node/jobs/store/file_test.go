@@ -236,6 +236,9 @@ func TestABadPageOfAFileFailsNoOtherJob(t *testing.T) {
 	r := newRig(t)
 	r.add(0, 200)
 	r.restore(bytes.ReplaceAll(r.bytes(), []byte("id-150"), []byte("id-15X")))
+	if page, err := r.list(t.Context(), nil, "n", Span{Until: EndOfTime, Limit: 1000}); len(page.Jobs) <= 160 || len(page.Jobs) > 170 {
+		t.Errorf("160 jobs have ended, and a few open ones cannot be read, but a listing has %d: %v", len(page.Jobs), err)
+	}
 	s, err := Open(config.Jobs{ID: r.id, File: r.path}, nil, nil)
 	r.must(err)
 	rows, err := s.Swap(t.Context(), "n", []Write{payout(1), payout(150), payout(99), payout(999)})

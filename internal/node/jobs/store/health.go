@@ -42,6 +42,10 @@ type health struct {
 	failing bool      // as the log last said
 	logged  time.Time // the latest failure
 	warned  time.Time // the latest lesser fault
+
+	// A bad page of an index may refuse all of a namespace's jobs, which the trial does not show.
+	unwritten           error // why a sound job could not be written, if none has ended since
+	firstTime, lastTime time.Time
 }
 
 // note takes a transaction's end. Reads and short rows may succeed in a store that can end no job, so only a trial shows that it has mended.
@@ -63,6 +67,25 @@ func (h *health) note(err error, trial bool) {
 		h.log.Info("the job store works again")
 		h.failing = false
 	}
+}
+
+// noteUnwritten takes nil for a job that has ended.
+func (h *health) noteUnwritten(why error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.unwritten == nil || time.Since(h.lastTime) > outage {
+		h.firstTime = time.Now()
+	}
+	h.unwritten, h.lastTime = why, time.Now()
+}
+
+func (h *health) endsNoJob() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if time.Since(h.firstTime) < outage || time.Since(h.lastTime) > outage {
+		return nil
+	}
+	return h.unwritten
 }
 
 func isBroken(fault error) bool { return fault != nil && !errors.Is(fault, ErrSlow) }
@@ -93,7 +116,7 @@ func (s *Store) Failing() error {
 	if since, fault := s.health.latest(); since > outage {
 		return cmp.Or(fault, ErrSlow)
 	}
-	return nil
+	return s.health.endsNoJob()
 }
 
 // Watch tries the store whenever it has been idle or failing for a second, until ctx ends. So even

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -145,21 +144,8 @@ func signerOf(key ident.Key, path string) []byte {
 	return slices.Concat(key[:], []byte{byte(len(path))}, []byte(path))
 }
 
-// list leaves a command's mark, which nobody requires.
 func (f *file) list(ctx context.Context, required []mark.Mark, namespace string, span Span) (Page, error) {
-	return inTurn(ctx, f, 0, func(locked *os.File, _ int64) (page Page, _ error) {
-		admitted := false
-		err := f.withJobs(locked, func(t *chain) (err error) {
-			if admitted, err = t.admit(new(mark.Mark), required); admitted && err == nil {
-				page, err = t.page(namespace, span)
-			}
-			return err
-		})
-		if err == nil && !admitted {
-			err = ErrLost
-		}
-		return page, err
-	})
+	return reading(ctx, f, required, func(t *chain) (Page, error) { return t.page(namespace, span) })
 }
 
 // page passes over the open jobs that ages has too, and may so be short. A file's times are whole milliseconds.
@@ -185,10 +171,10 @@ func (t *chain) page(namespace string, span Span) (page Page, _ error) {
 	}
 	for _, position := range read {
 		_, r, err := t.job(keyOf(namespace, position.Name))
-		if err != nil || int64(r.written) != position.Ended/1000 {
-			return Page{}, cmp.Or(err, ErrDamaged)
+		if err == nil && int64(r.written) != position.Ended/1000 {
+			return Page{}, ErrDamaged
 		}
-		if len(r.End) > 0 {
+		if t.failed = nil; err != nil || len(r.End) > 0 { // whoever reads that job will meet the error
 			page.Jobs = append(page.Jobs, position)
 		}
 	}

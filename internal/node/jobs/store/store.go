@@ -344,6 +344,12 @@ func (s *Store) swap(ctx context.Context, w *writer, writes []Write) ([]Row, err
 		}
 		rows, err = s.halve(ctx, w, writes, err)
 	}
+	for i := range rows {
+		if len(rows[i].End) > 0 && writes[i].Was != "" {
+			s.health.noteUnwritten(nil)
+			break
+		}
+	}
 	if i := slices.IndexFunc(rows, func(r Row) bool { return damageIn(r.Fault) != nil }); i >= 0 {
 		s.health.warn("a job is damaged, and gets retry", rows[i].Fault)
 	}
@@ -352,6 +358,11 @@ func (s *Store) swap(ctx context.Context, w *writer, writes []Write) ([]Row, err
 
 func (s *Store) halve(ctx context.Context, w *writer, writes []Write, failure error) (all []Row, _ error) {
 	if len(writes) == 1 {
+		if read := (Write{namespace: writes[0].namespace, Name: writes[0].Name}); writes[0].Next.ID != "" {
+			if _, err := s.db.swap(ctx, w, []Write{read}); err == nil {
+				s.health.noteUnwritten(failure)
+			}
+		}
 		return []Row{{Fault: damageIn(failure)}}, nil
 	}
 	for half := range slices.Chunk(writes, (len(writes)+1)/2) {
