@@ -42,6 +42,7 @@ Its first form mixed a backup with the pages of two commits, and failed on the n
 
 - That a transaction could store its mark first, and then seek the others. Its new number would then pass for its own last one.
 - That each connection could enrol when it was first needed. A second one is needed just when the first is slow, and it waited for that. A gateway now enrols all four at once.
+- That a transaction has ended once `pg_locks` no longer shows it. A serializable one leaves predicate locks for as long as the waiter lives.
 - That a job should keep its room in the window until it is settled. After an overload, 62,900 of 80,000 jobs were then in time, under the test's 64,000.
 - That a verdict which settles late should be kept for ten seconds. With 700 ms to the parties, a job that came once a minute never got its signature. Verdicts never change, so only their number is bounded.
 - That a write with no name could go to the database as a read. In a file its key comes before the head, which is damage.

@@ -174,6 +174,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Jobs (`node/jobs`)
 
+- [After a zeroed page, a prune took young jobs](prune-after-zeroed-page-takes-young-jobs.md)
+- [A zeroed first page of a partition stopped every job, until a restore](zeroed-first-page-stops-every-job.md)
 - [With the fourth party 440 ms away, no listing of jobs ended](listing-never-ends-with-a-far-party.md)
 - [A listing showed the job store's identity to every monitoring role](listing-shows-job-store-identity.md)
 - [A stale copy of the store said that a signed job "has no signature"](stale-copy-denies-signed-job.md)

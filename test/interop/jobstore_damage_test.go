@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/jobs/store"
@@ -98,7 +99,7 @@ func TestABadPageIsNoticedByItsJobsAndNoOthers(t *testing.T) {
 	}
 }
 
-func TestAZeroedPageThatNewJobsHaveTakenMisleadsNoListing(t *testing.T) {
+func TestAZeroedPageThatNewJobsHaveTakenMisleadsNoListingOrPrune(t *testing.T) {
 	t.Parallel()
 	d := startCheckedPostgres(t, "autovacuum=off")
 	s := d.makeStore(postgresPort)
@@ -114,7 +115,10 @@ func TestAZeroedPageThatNewJobsHaveTakenMisleadsNoListing(t *testing.T) {
 		return pages
 	})
 	d.execute("VACUUM (DISABLE_PAGE_SKIPPING) oncesig_gateway_jobs")
+	between := time.Now()
+	d.await(d.admin(), "now() > '"+between.Add(time.Second).Format(time.RFC3339Nano)+"'")
 	add("later-", 60)
+	d.copyFiles()
 	span := store.Span{Until: store.EndOfTime, Limit: 100}
 	if _, err := s.List(t.Context(), "ours", span); !errors.Is(err, store.ErrDamagedRow) {
 		t.Errorf("it gave %v", err)
@@ -124,6 +128,41 @@ func TestAZeroedPageThatNewJobsHaveTakenMisleadsNoListing(t *testing.T) {
 	if all, _ := s.listed(span); len(all) != 180 {
 		t.Errorf("after the cure, it has %d jobs", len(all))
 	}
+
+	d.takeOver()
+	d.execute("ANALYZE", "ALTER ROLE test SET enable_tidscan = off", "ALTER ROLE test SET enable_seqscan = off", "ALTER ROLE test SET enable_bitmapscan = off")
+	_, err := store.Prune(t.Context(), s.cfg, "ours", time.Since(between), true)
+	d.must(err)
+	const later = " FROM oncesig_gateway_jobs WHERE encode(name, 'escape') LIKE 'later-%'"
+	var left int
+	if d.must(d.admin().QueryRow("SELECT count(*)" + later).Scan(&left)); left != 2*60 {
+		t.Errorf("the young jobs have %d rows left", left)
+	}
+}
+
+func TestAZeroedPageThatHadAPartitionsIdentityStopsNoStoreForGood(t *testing.T) {
+	t.Parallel()
+	d := startCheckedPostgres(t, "autovacuum=off")
+	s := d.makeStore(postgresPort)
+	s.race("first", 300, false)
+	for _, part := range []string{"twins", "state", "ended"} {
+		d.spoil("oncesig_gateway_jobs_"+part, func(pages []byte) []byte {
+			clear(pages[:8192])
+			return pages
+		})
+		if part == "ended" { // whose first page also has the writers' first rows, which PostgreSQL misses when it tidies the index
+			d.execute("REINDEX TABLE oncesig_gateway_jobs")
+			d.must(store.AcceptLoss(t.Context(), s.cfg))
+		}
+		s.want("first:first 1:", "ours", offer("99", "", "2", ""), offer(part, "", "1", ""))
+	}
+	d.must(store.Migrate(t.Context(), s.cfg.Postgres))
+	d.execute("TRUNCATE oncesig_gateway_jobs_open") // as when its only page is lost
+	s.refuses("with an empty partition", store.ErrForeign.Error())
+	d.must(store.Migrate(t.Context(), s.cfg.Postgres))
+	s.refuses("with its identity again", store.ErrLost.Error())
+	d.must(store.AcceptLoss(t.Context(), s.cfg))
+	s.want("first:first !: 1:", "ours", offer("99", "", "2", ""), offer("state", "", "2", ""), offer("new", "", "1", ""))
 }
 
 func TestAMigratedJobHasAChecksum(t *testing.T) {

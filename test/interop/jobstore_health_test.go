@@ -148,7 +148,7 @@ func TestAStoreThatCanEndNoJobIsFailingThoughItAnswersReads(t *testing.T) {
 	s.watch()
 	s.awaitHealth(nil)
 	d.execute("ALTER TABLE oncesig_gateway_jobs ADD CONSTRAINT no_room CHECK (outcome = '') NOT VALID")
-	for end := time.Now().Add(testcluster.Patience); s.Failing() == nil; time.Sleep(50 * time.Millisecond) {
+	for end := time.Now().Add(testcluster.Patience); !strings.Contains(fmt.Sprint(s.Failing()), "no_room"); time.Sleep(50 * time.Millisecond) {
 		if _, err := s.try("ours", offer("a", "", "1", "end")); err == nil || time.Now().After(end) {
 			t.Fatalf("it looks healthy, and a job gave %v", err)
 		}

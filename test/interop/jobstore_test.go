@@ -399,6 +399,7 @@ func TestAGatewaysJobOutlivesACrashWithAsynchronousCommits(t *testing.T) {
 	t.Parallel()
 	d := startPostgres(t, "synchronous_commit=off", "wal_writer_delay=10s")
 	s := d.makeStore(postgresPort)
+	s.want(":", "ours", store.Write{Name: "so that it is enrolled"})
 	d.execute("CHECKPOINT")
 	s.want("first:", "ours", offer("a", "", "first", ""))
 	d.crash()

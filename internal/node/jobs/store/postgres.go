@@ -306,7 +306,9 @@ func (p *postgres) prune(ctx context.Context, namespace string, age time.Duratio
 	if err != nil {
 		return 0, err
 	}
-	old := fmt.Sprintf(`namespace = %s AND written <= timestamptz 'epoch' + (%s - %d) * interval '1 microsecond'`, literal(namespace), row[0], age.Microseconds())
+	// After damage an index may lead to other rows than its own. So each condition comes again, in a form that no index serves.
+	old := fmt.Sprintf(`namespace = %[1]s AND namespace || '' = %[1]s AND written <= %[2]s AND written + interval '0' <= %[2]s`,
+		literal(namespace), fmt.Sprintf(`timestamptz 'epoch' + (%s - %d) * interval '1 microsecond'`, row[0], age.Microseconds()))
 	type pass struct{ rows, from, next, last string }
 	byName := func(rows string) pass {
 		return pass{rows, `name > decode('%s', 'hex') ORDER BY name`, `max(encode(name, 'hex') COLLATE "C")`, ""}
@@ -323,8 +325,10 @@ func (p *postgres) prune(ctx context.Context, namespace string, age time.Duratio
 gone AS (DELETE FROM ` + table + ` WHERE %[1]s AND ctid = ANY (ARRAY(SELECT at FROM page)) AND %[4]s RETURNING name),
 bare AS (UPDATE ` + table + ` SET (kind, digest, key, path, request_id, outcome, earlier_request_ids, checksum) = ('ended', '', '', '', '', '', NULL, '` + prunedSum + `')
 	WHERE %[1]s AND ctid = ANY (ARRAY(SELECT at FROM page)) AND NOT %[4]s RETURNING name),
-gone_twins AS (DELETE FROM ` + table + ` WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE gone))),
-bare_twins AS (UPDATE ` + table + ` SET (key, path, checksum) = ('', '', '') WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE bare)))
+gone_twins AS (DELETE FROM ` + table + ` WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE gone))
+	AND namespace || name IN (SELECT %[5]s || name FROM gone)),
+bare_twins AS (UPDATE ` + table + ` SET (key, path, checksum) = ('', '', '') WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE bare))
+	AND namespace || name IN (SELECT %[5]s || name FROM bare))
 SELECT %[6]s, (SELECT count(*) FROM gone) + (SELECT count(*) FROM bare) FROM page`
 	goes := fmt.Sprintf(`(%t OR substr(name, 1, 1) = %s)`, forget, literal(ContentMark))
 	for _, s := range passes {

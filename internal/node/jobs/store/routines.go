@@ -73,7 +73,7 @@ var enrol = `
 		COMMIT;
 		earlier := ARRAY(SELECT virtualtransaction FROM pg_locks WHERE mode = 'RowExclusiveLock' AND relation IN (SELECT relid FROM pg_partition_tree('` + table + `'))
 			AND database = (SELECT oid FROM pg_database WHERE datname = current_database()));
-		WHILE EXISTS (SELECT FROM pg_locks WHERE virtualtransaction = ANY (earlier)) LOOP
+		WHILE EXISTS (SELECT FROM pg_locks WHERE mode = 'RowExclusiveLock' AND virtualtransaction = ANY (earlier)) LOOP
 			IF clock_timestamp() > now() + '4s' THEN RAISE 'a transaction that has written to ` + table + ` is still open, or waits for a standby'; END IF;
 			PERFORM pg_sleep(0.001);
 		END LOOP;
@@ -97,6 +97,10 @@ CREATE OR REPLACE FUNCTION ` + checkStore + `(id_hash bytea) RETURNS void LANGUA
 	syncs boolean; logged boolean;
 BEGIN
 	SELECT ` + durable.Settings(table) + ` INTO syncs, logged;
+	-- A partition that has other rows has lost its identity to damage, unless it has another store's.
+	IF NOT ours @> ` + parts + ` AND cardinality(ours) > 0 AND NOT EXISTS (SELECT FROM ` + table + ` WHERE namespace = '!' AND sha256(name) <> id_hash) THEN
+		ours := ARRAY(SELECT part FROM unnest(` + parts + `) AS part WHERE part = 'store' OR (SELECT true FROM ` + table + ` WHERE kind = part LIMIT 1));
+	END IF;
 	IF NOT ours @> ` + parts + ` OR NOT EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass('` + table + `_open') AND indisprimary) THEN
 		RAISE SQLSTATE '` + foreignState + `';
 	END IF;

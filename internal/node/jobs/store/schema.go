@@ -37,6 +37,10 @@ const hasOwnSum, prunedSum, enrolling = "+", "pruned", "enrolling"
 const migratedSum = `substr(sha256(int4send(length(namespace)) || namespace || int4send(length(name)) || name || int4send(length(digest)) || digest ||
 	int4send(length(key)) || key || int4send(length(path)) || path || int4send(length(request_id)) || request_id || int4send(length(outcome)) || outcome), 1, 8)`
 
+const makeTwins = `INSERT INTO ` + table + `_twins (kind, written, namespace, name, key, path, checksum)
+SELECT DISTINCT ON (namespace, name) 'twin', written, namespace, name, key, path, CASE checksum WHEN '' THEN ` + migratedSum + ` ELSE '` + hasOwnSum + `' END
+FROM ` + table + ` WHERE request_id <> '' ORDER BY namespace, name, kind`
+
 // indexes serve listings. No other statement implies an index's condition, so the planner cannot take one for it while the table is small.
 var indexes = [...]struct{ name, columns, ended, twin string }{
 	{"by_time", "namespace", `request_id <> ''`, `checksum <> ''`},
@@ -68,6 +72,10 @@ END $do$;` + identity + `;` + commit
 
 var migrate = exclusively + `DO $do$ BEGIN
 IF NOT EXISTS (` + identity + `) THEN RAISE SQLSTATE '` + foreignState + `'; END IF;` + layout() + `
+-- Damage may have emptied a partition. If that had jobs, their marks are lacking.
+IF NOT EXISTS (SELECT FROM ` + table + ` WHERE kind = 'twin' AND namespace = '!') THEN ` + makeTwins + ` ON CONFLICT DO NOTHING; END IF;
+INSERT INTO ` + table + ` (kind, namespace, name, path) SELECT part, '!', (SELECT name FROM ` + table + ` WHERE namespace = '!' LIMIT 1), ` + version + `
+FROM unnest(` + parts + `) AS part WHERE NOT EXISTS (SELECT FROM ` + table + ` WHERE kind = part AND namespace = '!');
 END $do$;` + commit
 
 const commit = `COMMIT; ` + durable.AwaitStandbys
@@ -114,10 +122,7 @@ BEGIN
 		LOCK ` + table + `;
 		DROP ROUTINE IF EXISTS oncesig_swap_jobs_1, oncesig_check_store_1;
 		DROP INDEX IF EXISTS ` + table + `_by_key;
-		INSERT INTO ` + table + `_twins (kind, written, namespace, name, key, path, checksum)
-		SELECT DISTINCT ON (namespace, name) 'twin', written, namespace, name, key, path, CASE checksum WHEN '' THEN ` + migratedSum + ` ELSE '` + hasOwnSum + `' END
-		FROM ` + table + ` WHERE request_id <> '' ORDER BY namespace, name, kind
-		ON CONFLICT (namespace, name) DO UPDATE SET (key, path, checksum) = (excluded.key, excluded.path, excluded.checksum);
+		` + makeTwins + ` ON CONFLICT (namespace, name) DO UPDATE SET (key, path, checksum) = (excluded.key, excluded.path, excluded.checksum);
 		UPDATE ` + table + `_twins SET checksum = '` + hasOwnSum + `' WHERE checksum = '' AND namespace <> '!'; -- whose rows are lost
 		` + indexed.String() + `
 		UPDATE ` + table + ` SET path = ` + version + ` WHERE kind = 'store';

@@ -339,7 +339,7 @@ func (s *Store) commit(writes []Write) (rows []Row, err error) {
 func (s *Store) swap(ctx context.Context, w *writer, writes []Write) ([]Row, error) {
 	rows, err := s.db.swap(ctx, w, writes)
 	if damageIn(err) != nil {
-		if err := s.db.check(ctx, w, false); err != nil { // it touches them all
+		if _, err := s.db.swap(ctx, w, []Write{{namespace: "!", Name: "?"}}); err != nil { // no job lies there, so it touches them all
 			return nil, err
 		}
 		rows, err = s.halve(ctx, w, writes, err)
