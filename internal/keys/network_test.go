@@ -350,7 +350,12 @@ func (n *network) step() bool {
 			continue
 		}
 		n.flying = slices.Delete(n.flying, i-len(n.nodes), i-len(n.nodes)+1)
-		if slices.Contains(n.nodes, p.to) {
+		if !slices.Contains(n.nodes, p.to) {
+			return true
+		}
+		if fetch, is := p.m.(*wire.FetchMarks); is { // these parties witness no job store
+			p.to.Send(p.from.peer, &wire.MarkCopy{Ticket: fetch.Ticket})
+		} else {
 			p.to.machine.Receive(p.from.peer, p.m)
 		}
 		return true

@@ -154,7 +154,9 @@ func TestAwaitCountsTheWeakestCell(t *testing.T) {
 	card := filepath.Join(t.TempDir(), "guest.card")
 	guest := fixture.Seeded(200).Client.Public()
 	c.Must(guest.Save(card))
-	c.amend(c.Parties[:7], func(r *policy.Rules) { r.Clients = append(r.Clients, policy.Client{Name: "guest", Key: guest}) })
+	c.amend(c.Parties[:7], func(r *policy.Rules) {
+		r.Clients = append(r.Clients, policy.Client{Name: "guest", Key: guest, Use: []string{"*"}})
+	})
 	c.says(false, "still allows it")(c.await(4, "--card", card))
 	c.says(false, "check its spelling")(c.await(4, "--card", card, "--group", "Default"))
 	c.Kill(c.Parties[11:]...) // 5, 6 and 7 of the second cell
@@ -182,7 +184,7 @@ func TestAwaitCountsTheWeakestCell(t *testing.T) {
 		stale = append(stale, filepath.Join(t.TempDir(), "policy.toml"))
 		c.copyFile(c.PolicyPath(p+1), stale[p])
 	}
-	c.says(true, "signed version")(c.operator(1, "add-client", "guest", card))
+	c.says(true, "signed version")(c.operator(1, "add-client", "guest", card, "--group", "*"))
 	c.Await(func() error {
 		out, _ := c.await(0, append(stale, "--card", card, "--wait", "0s")...)
 		if !strings.Contains(out, "NOT in force") {

@@ -31,7 +31,7 @@ func TestAFleetsGatewaysAreGivenTheirJobStore(t *testing.T) {
 	dir, want := filepath.Join(t.TempDir(), "fleet"), config.Jobs{ID: "abc", Postgres: "host=db"}
 	must(0, execute(t.Context(), "prepare", dir, small(t, "", "", ""), "--parties", "a,b,c,d,e,f,g", "--postgres", want.Postgres, "--jobs-id", want.ID))
 	var got config.Coordinator
-	if must(0, config.Load(filepath.Join(dir, "g", "c7.toml"), &got)); got.Jobs == nil || *got.Jobs != want || got.Namespace == "" {
+	if must(0, config.Load(filepath.Join(dir, "g", "c7.toml"), &got)); got.Jobs == nil || got.Jobs.ID != want.ID || got.Jobs.Postgres != want.Postgres || got.Jobs.File != "" || got.Namespace == "" {
 		t.Errorf("got %+v", got)
 	}
 }
