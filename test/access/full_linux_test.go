@@ -239,7 +239,7 @@ func TestFiveClientsFillTheDisksAndLoseNothing(t *testing.T) {
 	t.Cleanup(func() { os.RemoveAll(exports) })
 	for _, n := range c.Parties {
 		dir := filepath.Join(exports, n.Name)
-		_, err := c.Run("audit", "export", "--config", n.Config, "--dir", dir) // which fails if records are gone
+		_, err := c.Run("audit", "export", "--config", n.Config, "--dir", dir, "--regular") // which fails if records are gone
 		c.Must(err)
 	}
 	largest.await(true, "after an export")
