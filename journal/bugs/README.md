@@ -69,6 +69,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### The balancer and deployment (`deploy`)
 
+- [The balancer sent large jobs to a gateway that had lost its store](balancer-misses-job-behind-long-message.md)
 - [The balancer gave a 504 to an upload that stalled for 1.5 s](balancer-gives-up-stalled-upload.md)
 - [One lost DNS record stopped the balancer, which never followed a new address](balancer-resolves-gateway-names-once.md)
 - [One caller's slow refusals made the balancer refuse the rest](listing-trips-the-balancers-brake.md)
@@ -103,6 +104,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Clients (`client`, `internal/caller`, `packages`, `examples`)
 
+- [Under a small rate limit, the packages never made more than 1,000 keys](packages-create-never-fits-rate-limit.md)
+- [Overlapping freezes failed with `IdConflict` in the packages](packages-give-up-overlapping-freezes.md)
+- [`keys create` printed a frozen key as an ordinary one](keys-create-hides-a-freeze.md)
 - [The Bitcoin example failed on a large PSBT](large-psbt-never-signs.md)
 - [The PSBT example failed on four ordinary PSBTs](psbt-example-fails-on-ordinary-psbts.md)
 - [Lookups of an unfinished job starved the Go SDK's retries](unfinished-lookups-starve-go-retries.md)
@@ -651,6 +655,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### The API (`node/apiserver`, `node/transit`)
 
+- [A gateway that was short of descriptors denied good tokens](short-of-descriptors-denies-good-tokens.md)
+- [Under a small rate limit, Vault's listing of keys never succeeded](vault-list-never-fits-rate-limit.md)
+- [A request ID with an at sign in the wrong place could not be approved](request-id-with-at-sign-cannot-be-approved.md)
 - [A read-only token could not read through Vault's API](read-only-token-cannot-read-through-vault.md)
 - [After the parties had stalled for a moment, every gateway failed `/readyz` for a second more](all-gateways-stay-unready-after-parties-stall.md)
 - [`doctor` said ok for a gateway whose `jobs.note` stopped every job](doctor-passes-gateway-without-note.md)

@@ -408,6 +408,8 @@ func TestAnOwnerFreezesByJSONAndByTheCommandLine(t *testing.T) {
 	send("/v1/frozen", `{"keys": [{"label": "key-2"}], "reason": "why"}`, `"field":"reason"`)
 	c.awaitOutput(true, "key-1\tFROZEN\n", 1, "keys", "list")
 	c.awaitOutput(true, "key-2\n", 1, "keys", "list")
+	c.awaitOutput(true, "key-1\tFROZEN\n", 1, "keys", "create", "key-2", "key-1")
+	c.awaitOutput(true, "key-1\tFROZEN\n", 1, "keys", "create", "key-1", "--dry-run")
 	c.awaitOutput(true, `"frozen":true`, 1, "keys", "show", "key-1", "--path", "x", "--json")
 	send("/v1/freeze", `{"keys": []}`, "1 to 1000")
 	send("/v1/freeze", `{"keys": [{"label": "key-9"}]}`, `"unknown_key"`)

@@ -3,6 +3,7 @@ package interop_test
 import (
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -81,5 +82,17 @@ func TestTheBalancerWaitsForAnUploadThatStalls(t *testing.T) {
 		if _ = response.Body.Close(); response.StatusCode != http.StatusOK {
 			t.Errorf("with the length %d, it got %s", length, response.Status)
 		}
+	}
+}
+
+func TestTheBalancerTakesABodyThatItCannotReadForAJob(t *testing.T) {
+	t.Parallel()
+	needHAProxy(t)
+	b := balanceOver(t, func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }, steadyChecks...)
+	caller := b.caller()
+	b.warm(t, caller)
+	b.post(caller, "/v1/sign", `{"message":"`+strings.Repeat("A", 30_000)+`","job":"last"}`)
+	if !slices.ContainsFunc([]int{1, 2, 3}, func(gateway int) bool { return b.metric("sessions_total", "jobs", gateway, "") == "1" }) {
+		t.Error("it went to a gateway whose store is not checked")
 	}
 }

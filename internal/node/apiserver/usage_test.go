@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -125,4 +126,34 @@ func TestACallIsChargedOnceHoweverItNamesItsKeys(t *testing.T) {
 			})
 		})
 	}
+}
+
+// twoPages ends a listing with an empty page.
+type twoPages struct{ service.Keys }
+
+func (k twoPages) List(ctx context.Context, r service.ListKeys, a service.Approval) (service.KeyPage, error) {
+	if r.Cursor != "" {
+		return service.KeyPage{}, nil
+	}
+	page, err := k.Keys.List(ctx, r, a)
+	page.Next = "more"
+	return page, err
+}
+
+func TestVaultsListingIsChargedOnce(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r := rigOf(t, cluster, func(cfg *apiserver.Config) { cfg.Keys = twoPages{cluster} })
+		r.limit(1, "")
+		if got := r.get("/v1/transit/keys?list=true"); got.status != 200 || r.usage().Requests != 1 {
+			t.Errorf("the usage is %+v, and the reply %.200s", r.usage(), got.body)
+		}
+	})
+}
+
+func TestATokenWhoseFileCannotBeReadGetsRetry(t *testing.T) {
+	r := newRig(t)
+	r.Server.SetBearers([]apiserver.Bearer{{Token: apitest.Token, Client: r.cluster.Client, Unsure: true}})
+	r.wantRefusal(r.sign(r.id("x"), nil), 503, service.Retry, "")
+	r.Server.SetBearers([]apiserver.Bearer{{Token: apitest.Token, Client: r.cluster.Client}})
+	r.wantSignature(r.sign(r.id("x"), nil), nil)
 }

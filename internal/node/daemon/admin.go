@@ -52,7 +52,7 @@ func serveHTTP(address string, handler http.Handler) (stop func(), err error) {
 		return nil, err
 	}
 	server := &http.Server{Handler: handler, ReadTimeout: callerWait, IdleTimeout: callerIdle, MaxHeaderBytes: 8 << 10}
-	go server.Serve(netutil.LimitListener(l, maxCallers)) //nolint:errcheck // it ends only when stopped
+	go server.Serve(netutil.LimitListener(l, min(maxCallers, descriptors()/8))) //nolint:errcheck // it ends only when stopped
 	return func() { server.Close() }, nil
 }
 

@@ -2,12 +2,12 @@ package daemon
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/tokenfile"
@@ -18,11 +18,11 @@ import (
 
 // LoadTokens reads a file of bearer tokens, one on each line. It leaves comments out.
 func LoadTokens(path string) ([]string, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
+	w := watcher{path: path}
+	if err := w.read(); err != nil {
 		return nil, err
 	}
-	return parseTokens(path, text)
+	return parseTokens(path, w.scratch.Bytes())
 }
 
 func parseTokens(path string, text []byte) ([]string, error) {
@@ -63,13 +63,26 @@ func CheckGateways(cfg *config.Coordinator) error {
 	return err
 }
 
+// keptThrough returns the tokens that get retry, and not denied, after a failure to read their file that says nothing of it.
+func (g *gateway) keptThrough(err error) []string {
+	if slices.ContainsFunc([]error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EIO}, func(passing error) bool { return errors.Is(err, passing) }) {
+		return g.tokens
+	}
+	return nil
+}
+
 func loadGateways(cfg *config.Coordinator, log *slog.Logger) (*gateways, error) {
 	gs := &gateways{log: log}
 	for _, files := range cfg.AllGateways() {
 		g, err := gs.add(files, nil)
-		gs.assign()
-		if err := cmp.Or(err, g.fault()); err != nil {
+		if err := cmp.Or(err, g.unreadable); err != nil {
 			return nil, err
+		}
+	}
+	gs.assign()
+	for _, g := range gs.list {
+		if g.clash != nil {
+			return nil, g.clash
 		}
 	}
 	return gs, nil
@@ -145,7 +158,7 @@ func (gs *gateways) publish() {
 		}
 		for _, token := range g.tokens {
 			if gs.holders[token] == g.Gateway {
-				bearers = append(bearers, apiserver.Bearer{Token: token, Client: g.client, Tenant: apiserver.Tenant(g.Tenant), RateLimit: g.RateLimit})
+				bearers = append(bearers, apiserver.Bearer{Token: token, Client: g.client, Tenant: apiserver.Tenant(g.Tenant), RateLimit: g.RateLimit, Unsure: g.unreadable != nil})
 			}
 		}
 	}
@@ -186,7 +199,11 @@ func (gs *gateways) watchers() (all []*watcher) {
 				tokens, err := parseTokens(g.TokenFile, text)
 				return gs.relist(g, tokens, err)
 			},
-			gone: func() { _ = gs.relist(g, nil, fs.ErrNotExist) }, // the watcher logs the true cause
+			gone: func(err error) {
+				if kept := g.keptThrough(err); g.unreadable == nil || len(kept) < len(g.tokens) {
+					_ = gs.relist(g, kept, err)
+				}
+			},
 		}
 		all = append(all, g.watcher)
 		if g.Client != "" {

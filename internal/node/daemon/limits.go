@@ -26,14 +26,17 @@ func coordinatorLimits(cfg *config.Node) (limits apiserver.Limits, err error) {
 		return limits, err
 	}
 	limits.Memory = int64(cfg.Memory)
-	var files syscall.Rlimit // the runtime has raised it as far as it goes
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
-		return limits, err
-	}
-	most := int(min(files.Cur, 1<<30))
+	most := descriptors()
 	rawconn.Reserve(most)
 	limits.Connections = most - min(most/2, keptDescriptors)
 	return limits, nil
+}
+
+// descriptors is how many this process may have. The runtime has raised that as far as it goes.
+func descriptors() int {
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it fails only for a bad argument
+	return int(min(files.Cur, 1<<30))
 }
 
 // boundGarbage lowers the collector's percentage as the heap grows. The high one

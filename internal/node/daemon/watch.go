@@ -27,7 +27,7 @@ const (
 type watcher struct {
 	path  string
 	apply func(text []byte) error
-	gone  func()                     // if set, it is told when the file cannot be read
+	gone  func(error)                // if set, it is told when the file cannot be read
 	named atomic.Pointer[[]*watcher] // of the files that this one names, if any
 	// settle, if set, ends each round, so that the changes to many files are taken up as one.
 	settle func()
@@ -78,8 +78,8 @@ func (w *watcher) report(log *slog.Logger, err error) {
 func (w *watcher) check() (changed bool, err error) {
 	if err := w.read(); err != nil {
 		changed = w.text != nil || !w.refused.Load()
-		if w.text = nil; changed && w.gone != nil {
-			w.gone()
+		if w.text = nil; w.gone != nil {
+			w.gone(err)
 		}
 		return changed, err
 	}
@@ -100,7 +100,7 @@ func (w *watcher) read() error {
 	w.scratch.Reset()
 	size, err := w.scratch.ReadFrom(io.LimitReader(file, maxWatched+1))
 	if size > maxWatched {
-		return fmt.Errorf("it is over %d MiB", maxWatched>>20)
+		return fmt.Errorf("%s is over %d MiB", w.path, maxWatched>>20)
 	}
 	return err
 }

@@ -29,7 +29,7 @@ func JobMark(job string) string {
 
 // MarkOf returns the job's mark in a request ID's name, or "" if it has none.
 func MarkOf(name string) string {
-	if at := len(name) - markSize; at > 0 && strings.HasPrefix(name, JobPrefix+"/") && strings.HasPrefix(name[at:], markSign) {
+	if at := len(name) - markSize; at > 0 && strings.HasPrefix(name, JobPrefix+"/") && strings.TrimRight(name[at:], "0123456789abcdef") == markSign {
 		return name[at:]
 	}
 	return ""

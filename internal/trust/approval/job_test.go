@@ -46,3 +46,14 @@ func FuzzReadOfJob(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyHexDigitsMakeAMark(t *testing.T) {
+	mark := approval.JobMark("payout")
+	for name, want := range map[string]string{
+		"job/a" + mark: mark, "job/alice@example.com/invoice/2027/0001234": "", "job/a@F" + mark[2:]: "", "job/a" + mark[:32] + "@": "", "own/a" + mark: "",
+	} {
+		if got := approval.MarkOf(name); got != want {
+			t.Errorf("%s has the mark %q", name, got)
+		}
+	}
+}

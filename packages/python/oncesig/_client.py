@@ -38,8 +38,6 @@ _KEYS_IN_CALL = 1000
 _TARGETS_IN_CALL = 500
 # A gateway waits so many seconds for slow parties' word on freezes, and on new keys.
 _FREEZE_TIME, _CREATE_TIME = 9, 60
-# A freeze begins afresh so often, if other owners keep changing its targets.
-_FREEZE_ROUNDS = 5
 # Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a
 # try that is slow to fail.
 _LEAST_PAGE, _FIRST_PAGE = 25, 250
@@ -231,17 +229,14 @@ class Client:
         marked: dict[Target, _Fields] = {}
 
         def send(span: Span, some: list[Target]) -> None:
-            for rounds_left in reversed(range(_FREEZE_ROUNDS)):
-                if some[0] not in marked:
-                    states = self._states(span, some, group)
-                    marked.update({t: _fields(t, next_mark=state.text("next_mark")) for t, state in states.items()})
-                try:
-                    self._freezes(span, "/v1/freeze", "marks", [marked[t] for t in some], group, reason)
-                    return
-                except IdConflict:
-                    del marked[some[0]]
-                    if not rounds_left:
-                        raise
+            if some[0] not in marked:
+                states = self._states(span, some, group)
+                marked.update({t: _fields(t, next_mark=state.text("next_mark")) for t, state in states.items()})
+            try:
+                self._freezes(span, "/v1/freeze", "marks", [marked[t] for t in some], group, reason)
+            except IdConflict:
+                del marked[some[0]]
+                raise failure("retry", "other calls kept freezing or thawing these keys") from None
 
         return lambda span: _each_batch(span, batches, send)
 
@@ -320,7 +315,7 @@ class Client:
         except OncesigError as error:
             return [results.get(i, error) for i in range(len(jobs))]
         batches = list(_batches(sound, space))
-        span.allow(len(batches))
+        span.allow(len(batches), charge=_BATCH_JOBS)
         sends = [functools.partial(self._sign_all, span, batch, space, results.__contains__, end) for batch in batches]
         for at, why in in_turns(span, sends).items():
             results.update({i: why for i in batches[at] if i not in results})
@@ -399,7 +394,7 @@ class Client:
         batches = _split(labels, _KEYS_IN_CALL)
 
         def create(span: Span) -> list[Key]:
-            span.allow(len(batches), _CREATE_TIME)
+            span.allow(len(batches), _CREATE_TIME, _KEYS_IN_CALL)
             return [key for some in batches for key in self._create(span, some, group)]
 
         return create

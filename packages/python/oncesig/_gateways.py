@@ -5,6 +5,7 @@ import itertools
 import json
 import math
 import os
+import random
 import re
 import threading
 import time
@@ -197,10 +198,9 @@ class Gateways:
                     misses[sent.gateway] = _Miss(error, sent.what, ended)
                     if sum(isinstance(miss.error, WrongJobSpace) for miss in misses.values()) == len(order):
                         raise
-                    if isinstance(error, Retry) and not sent.paid:
-                        refused_at = time.monotonic()
-                    if isinstance(error, Retry) and span.sweep == 0:
-                        span.renew()
+                    if isinstance(error, Retry):
+                        refused_at = refused_at if sent.paid else time.monotonic()
+                        span.refused(error.message)
                     # A party is down. Another gateway may yet reach it, but is not waited for long.
                     if isinstance(error, Retry) and error.absent:
                         absence, cutoff = error, min(cutoff, time.monotonic() + TRY_TIME)
@@ -280,7 +280,7 @@ def in_turns(span: Span, batches: Sequence[Callable[[], None]]) -> dict[int, Onc
                 errors[i] = error
             del left[i]
         if left:
-            wait([span.gone], min(ROOM_PAUSE * 2 ** min(sweep, 4), span.left()))
+            wait([span.gone], min(random.uniform(0.5, 1) * ROOM_PAUSE * 2 ** min(sweep, 4), span.left()))
         if not left or not span.left():
             break
     return errors

@@ -1,5 +1,6 @@
 """What bounds the tries: each call's time, and each client's budget for repeats. Times are in seconds."""
 
+import re
 import threading
 import time
 from concurrent.futures import Future
@@ -19,18 +20,29 @@ class Span:
         self.sweep: int | None = None
         """While several batches take turns, how many turns each has had."""
         self._began = self._renewed = time.monotonic()
-        self._timeout, self._steps = timeout, 1
+        self._timeout, self._steps, self._charge, self._owed = timeout, 1, 0, 0.0
 
-    def allow(self, steps: int, least: float = 0) -> None:
-        """Sets the call's size. It has the timeout for each step, but never for long without getting further."""
-        self._timeout, self._steps = max(self._timeout, least), steps
+    def allow(self, steps: int, least: float = 0, charge: int = 0) -> None:
+        """Sets the call's size. It has the timeout for each step, but never for long without getting further.
+
+        Each step may count as `charge` requests against a rate limit, which the next must wait out.
+        """
+        self._timeout, self._steps, self._charge = max(self._timeout, least), steps, charge if steps > 1 else 0
+
+    def refused(self, message: str) -> None:
+        """Takes a gateway's `retry`."""
+        if limit := re.match("this client is over its limit of ([1-9][0-9]*)", message):
+            self._owed = max(self._owed, self._charge / int(limit[1]))
+        if self.sweep == 0:
+            self.renew()
 
     def renew(self) -> None:
         """Notes that the call has got further."""
         self._renewed = time.monotonic()
 
     def left(self) -> float:
-        deadline = min(self._renewed + self._timeout, self._began + self._steps * self._timeout)
+        step = self._timeout + self._owed
+        deadline = min(self._renewed + step, self._began + self._steps * step)
         return 0 if self.gone.done() else max(deadline - time.monotonic(), 0)
 
 

@@ -688,3 +688,27 @@ def test_repeats_that_are_answered_pay_for_more(gateway, monkeypatch):
     client = client_of(gateway(lambda _: (together.wait(), {"code": "retry"})[1]), gateway(), job_space="ours")
     with ThreadPoolExecutor(60) as pool:
         assert list(pool.map(client.lookup, [JOB] * 60)) == [signature_of(JOB.message)] * 60
+
+
+def test_a_freeze_begins_afresh_for_as_long_as_others_outdate_its_marks(gateway, monkeypatch):
+    monkeypatch.setattr(oncesig._gateways, "ROOM_PAUSE", 0.001)
+
+    def answer(call):
+        return {"states": [{}]} if "frozen" in call.path else {"marks": [1]} if len(rivalled.got) > 20 else conflict
+
+    rivalled, conflict = gateway(answer), {"code": "id_conflict"}
+    client_of(rivalled).freeze([oncesig.Target(KEY)])
+
+
+def test_a_long_list_waits_out_the_rate_limit_that_its_last_batch_used_up(gateway, monkeypatch):
+    clock, lost = time.monotonic, [0]
+    monkeypatch.setattr(time, "monotonic", lambda: clock() + lost[0])
+
+    def answer(call):
+        lost[0] += 200 * (len(limited.got) == 3)
+        if len(limited.got) in (2, 3):
+            return {"code": "retry", "message": "this client is over its limit of 2 requests a second at this gateway"}
+        return {"keys": [{"id": KEY, "label": label} for label in call.body["labels"]]}
+
+    limited = gateway(answer)
+    assert len(client_of(limited).create_keys(list(map(str, range(1001))))) == 1001

@@ -96,8 +96,6 @@ const keysInCall = 1000;
 const targetsInCall = 500;
 // A gateway waits so many milliseconds for slow parties' word on freezes, and on new keys.
 const [freezeTime, createTime] = [9000, 60_000];
-// A freeze begins afresh so often, if other owners keep changing its targets.
-const freezeRounds = 5;
 // Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a try that is slow to fail.
 const [leastPage, firstPage] = [25, 250];
 const [quickPage, slowPage] = [500, 2000];
@@ -158,7 +156,7 @@ export class Client {
     try {
       const space = await this.#jobSpace(span);
       const all = [...batches(taken, space)];
-      span.allow(all.length);
+      span.allow(all.length, 0, batchJobs);
       for (const [batch, error] of await inTurns(span, all, (batch) => this.#signAll(batch, space, renewing, span))) endRest(batch, results, error);
     } catch (error) {
       if (!(error instanceof OncesigError)) throw error;
@@ -171,7 +169,7 @@ export class Client {
   async createKeys(labels: readonly string[], { group, signal }: KeyOptions = {}): Promise<Key[]> {
     const keys: Key[] = [];
     const [all, span] = [split([...labels.values()], keysInCall), this.#span({ signal })];
-    span.allow(all.length, createTime);
+    span.allow(all.length, createTime, keysInCall);
     for (const some of all) {
       const read = (reply: Reply) => labelled(keysIn(reply, this.curve, group), some);
       keys.push(...(await this.#gateways.call({ path: "/v1/keys", prepare: () => ({ body: { labels: some, group }, read }), slow: createTime, span })));
@@ -222,16 +220,13 @@ export class Client {
     // Every try has the same new marks, so that no late one outlasts a thaw.
     const marked = new Map<Target[], object[]>();
     await eachBatch(span, targetBatches(named(targets)), async (some) => {
-      for (let round = 1; ; round++) {
-        const keys = marked.get(some) ?? (await this.#states(some, group, span)).map((state, i) => ({ ...some[i], next_mark: state.text("next_mark") }));
-        marked.set(some, keys);
-        try {
-          return await this.#freezes("/v1/freeze", "marks", { keys, group, reason }, span);
-        } catch (error) {
-          if (!(error instanceof IdConflict) || round === freezeRounds) throw error;
-          marked.delete(some);
-        }
-      }
+      const keys = marked.get(some) ?? (await this.#states(some, group, span)).map((state, i) => ({ ...some[i], next_mark: state.text("next_mark") }));
+      marked.set(some, keys);
+      await this.#freezes("/v1/freeze", "marks", { keys, group, reason }, span).catch((error: unknown) => {
+        if (!(error instanceof IdConflict)) throw error;
+        marked.delete(some);
+        throw failure("retry", "other calls kept freezing or thawing these keys");
+      });
     });
   }
 

@@ -67,7 +67,7 @@ export async function inTurns<Batch>(span: Span, batches: Batch[], send: (batch:
       }
       left.delete(batch);
     }
-    if (left.size > 0) await until(sleep(Math.min(roomPause * 2 ** Math.min(sweep, 4), span.left())), span.signal);
+    if (left.size > 0) await until(sleep(Math.min(((1 + Math.random()) / 2) * roomPause * 2 ** Math.min(sweep, 4), span.left())), span.signal);
     if (left.size === 0 || span.left() === 0) return errors;
   }
 }
@@ -214,7 +214,7 @@ export class Gateways {
         else if (error instanceof OncesigError && doubtful.has(error.code) && gateway !== favourite) misses.set(gateway, { error, accept: accept ?? (() => reject(error)) });
         else throw error;
         if (error instanceof Retry && room === undefined) refusedAt = performance.now();
-        if (error instanceof Retry && span.sweep === 0) span.renew();
+        if (error instanceof Retry) span.refused(error.message);
         // A party is down. Another gateway may yet reach it, but is not waited for long.
         if (error instanceof Retry && error.absent.length > 0) sleep(tryTime, undefined, { signal: ended }).then(() => reject(error), reject);
         if (misses.size < order.length) return;

@@ -14,15 +14,27 @@ export class Span {
   readonly #began = performance.now();
   #renewed = this.#began;
   #steps = 1;
+  #charge = 0;
+  #owed = 0;
 
   constructor(
     public timeout: number,
     readonly signal?: AbortSignal,
   ) {}
 
-  /** Sets the call's size. It has the timeout for each step, but never for long without getting further. */
-  allow(steps: number, least = 0) {
-    [this.#steps, this.timeout] = [steps, Math.max(this.timeout, least)];
+  /**
+   * Sets the call's size. It has the timeout for each step, but never for long without getting further.
+   * Each step may count as `charge` requests against a rate limit, which the next must wait out.
+   */
+  allow(steps: number, least = 0, charge = 0) {
+    [this.#steps, this.timeout, this.#charge] = [steps, Math.max(this.timeout, least), steps > 1 ? charge : 0];
+  }
+
+  /** Takes a gateway's `retry`. */
+  refused(message: string) {
+    const limit = /^retry: this client is over its limit of ([1-9][0-9]*)/.exec(message)?.[1];
+    if (limit) this.#owed = Math.max(this.#owed, (1000 * this.#charge) / Number(limit));
+    if (this.sweep === 0) this.renew();
   }
 
   /** Notes that the call has got further. */
@@ -31,7 +43,8 @@ export class Span {
   }
 
   get deadline(): number {
-    return Math.min(this.#renewed + this.timeout, this.#began + this.#steps * this.timeout);
+    const step = this.timeout + this.#owed;
+    return Math.min(this.#renewed + step, this.#began + this.#steps * step);
   }
 
   left(): number {

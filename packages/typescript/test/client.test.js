@@ -433,3 +433,19 @@ test("repeats that are answered pay for more", async (t) => {
   const client = clientOf([await gateway(t, () => ({ code: "retry" })), await gateway(t)], { jobSpace: "ours" });
   assert.deepEqual(await Promise.all(Array.from({ length: 60 }, () => client.lookup(job))), Array(60).fill(signatureOf(job.message)));
 });
+
+test("a freeze begins afresh for as long as others outdate its marks", async (t) => {
+  const rivalled = await gateway(t, (_, { url }) => (url === "/v1/frozen" ? { states: [{}] } : rivalled.got.length > 12 ? { marks: [1] } : { code: "id_conflict" }));
+  await clientOf([rivalled]).freeze([{ key }]);
+});
+
+test("a long list waits out the rate limit that its last batch used up", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const limited = await gateway(t, ({ labels }) => {
+    if (limited.got.length !== 2) return { keys: labels.map((label) => ({ id: key, label })) };
+    now += 200_000;
+    return { code: "retry", message: "this client is over its limit of 2 requests a second at this gateway" };
+  });
+  assert.equal((await clientOf([limited]).createKeys(Array.from({ length: 1001 }, (_, i) => `${i}`))).length, 1001);
+});

@@ -32,6 +32,8 @@ type Bearer struct {
 	Client *secret.Client
 	Tenant
 	RateLimit int // for the client, in requests a second; zero for none
+	// Unsure means that the token's file cannot be read just now, so it opens nothing.
+	Unsure bool
 }
 
 // Tenant is what a gateway's configuration says of its bearers.
@@ -57,6 +59,7 @@ type Caller struct {
 	Labels labels           // likewise
 	Tenant                  // likewise
 	meter  *meter           // likewise
+	unsure bool             // likewise
 
 	// Accepted means that it has a share of its own. For a client key, that takes a
 	// call which the parties have served.
@@ -114,7 +117,7 @@ func (cs *callers) SetBearers(bearers []Bearer) {
 		taggers[old.Client] = old.Tagger
 	}
 	for _, b := range bearers {
-		who := new(Caller)
+		who := &Caller{unsure: b.Unsure}
 		if b.Client != nil {
 			who.Client = b.Client.ID()
 			if taggers[who.Client] == nil {
@@ -136,7 +139,7 @@ func (cs *callers) SetBearers(bearers []Bearer) {
 		switch now := next[sum]; {
 		case now == nil:
 			old.lapsed.Store(refusal.Unauthenticated("the bearer token has been removed"))
-		case now.Client != old.Client || now.Tenant != old.Tenant:
+		case now.Client != old.Client || now.Tenant != old.Tenant || now.unsure != old.unsure:
 			old.lapsed.Store(refusal.New(service.Retry, "the gateway's settings for this token have just changed"))
 		default:
 			next[sum] = old
@@ -162,6 +165,8 @@ func (cs *callers) identify(header string) (identity, *refusal.Refusal) {
 		return identity{}, refusal.Unauthenticated("send the header Authorization: Bearer <token>")
 	case who == nil:
 		return identity{}, refusal.Unauthenticated(wrongToken)
+	case who.unsure:
+		return identity{}, refusal.New(service.Retry, "the gateway cannot read this token's file just now")
 	}
 	return identity{Caller: who, Proven: true}, nil
 }

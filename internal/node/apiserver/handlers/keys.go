@@ -93,11 +93,20 @@ func (a *API) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeys
 	if r.Label != nil {
 		return a.findKey(ctx, r)
 	}
+	return a.listKeys(ctx, r, false)
+}
+
+// listKeys gives one page, which an earlier page of the same call may have paid for.
+func (a *API) listKeys(ctx context.Context, r *pb.ListKeysRequest, paid bool) (*pb.ListKeysResponse, error) {
 	request := service.ListKeys{Group: pb.Label(r.GetGroup()), Cursor: r.Cursor, Limit: int(r.Limit)}
 	if no := admission.PassOf(ctx).Work(min(max(request.Limit, service.DefaultPage), service.MaxPage) * itemCost); no != nil {
 		return nil, no
 	}
-	page, err := askKeys(ctx, a, request, r.Tags, a.keys.List)
+	ask := askKeys[service.ListKeys, service.KeyPage]
+	if paid {
+		ask = askPaid
+	}
+	page, err := ask(ctx, a, request, r.Tags, a.keys.List)
 	return &pb.ListKeysResponse{Keys: a.keysOf(page.Keys...), Next: page.Next}, err
 }
 

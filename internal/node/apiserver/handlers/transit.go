@@ -74,7 +74,7 @@ func (a forTransit) Find(ctx context.Context, name string) (ident.Key, error) {
 func (a forTransit) List(ctx context.Context, cursor string) (names []string, next string, _ error) {
 	p := admission.PassOf(ctx)
 	kept := p.Held()
-	page, err := a.ListKeys(ctx, &pb.ListKeysRequest{Group: new(defaultGroup(ctx)), Cursor: cursor, Limit: service.MaxPage})
+	page, err := a.listKeys(ctx, &pb.ListKeysRequest{Group: new(defaultGroup(ctx)), Cursor: cursor, Limit: service.MaxPage}, cursor != "")
 	if err != nil {
 		return nil, "", refusal.Of(err).Cause()
 	}

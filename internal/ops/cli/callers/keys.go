@@ -2,6 +2,7 @@ package callers
 
 import (
 	"bufio"
+	"context"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -119,9 +120,25 @@ mean it, put -- before it.`,
 		if err != nil {
 			return err
 		}
+		if err := markFrozen(cmd.Context(), c, group, keys); err != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "these lines do not say which keys are frozen:", err)
+		}
 		return printer.print(cmd.OutOrStdout(), keys...)
 	}
 	return cmd
+}
+
+// markFrozen adds what the reply to a create leaves out.
+func markFrozen(ctx context.Context, c *client.Client, group string, keys []client.Key) error {
+	targets := make([]client.Target, len(keys))
+	for i, key := range keys {
+		targets[i].Key = key.ID
+	}
+	frozen, err := c.Frozen(ctx, group, targets...)
+	for i := range frozen {
+		keys[i].Frozen = frozen[i]
+	}
+	return err
 }
 
 // previewKeys prints what `keys create` would, with "new" for each key that it would make.
@@ -142,7 +159,7 @@ func previewKeys(cmd *cobra.Command, c *client.Client, group string, labels []st
 		case key.Disabled:
 			return fmt.Errorf("the key labelled %q is disabled; leave that label out, or use a new one", label)
 		case exists:
-			fmt.Fprintf(out, "%s\t%s\t%s\n", key.ID, key.Group, label)
+			_ = new(keyPrinter).print(out, key)
 		default:
 			fresh++
 			fmt.Fprintf(out, "new\t%s\t%s\n", pb.Group(group), label)
