@@ -29,12 +29,12 @@ const (
 	// ErrNotFound means that a lookup found no signature.
 	ErrNotFound = Code(service.NotFound)
 	// ErrMessageDropped means that a lookup found a signature whose message is no
-	// longer kept. Sign again, with the same ID, to get it.
+	// longer kept. Ask again with LookupMessage.
 	ErrMessageDropped = Code(service.MessageDropped)
 	// ErrMessageNeeded means that too few parties vouch for a signature by its ID alone.
 	// Ask again with LookupMessage.
 	ErrMessageNeeded = Code(service.MessageNeeded)
-	// ErrCancelled means that the ID was cancelled and has no signature, or that the job was and gives none.
+	// ErrCancelled means that the ID or job was cancelled, and gives no signature.
 	ErrCancelled = Code(service.Cancelled)
 	// ErrWrongJobSpace comes together with ErrRetry, when the last gateway tried has another job store or namespace.
 	// With no job space given, it says that the gateways differ.

@@ -201,7 +201,7 @@ func (d *Desk) DoubtAboutID() *service.Refusal {
 }
 
 func inDoubt(refusal *service.Refusal, unheard ident.PartySet) *service.Refusal {
-	refusal.InDoubt = true
+	refusal.InDoubt, refusal.OfKey = true, true
 	refusal.Unheard = unheard
 	return refusal
 }

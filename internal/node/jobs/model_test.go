@@ -380,6 +380,19 @@ func TestOneCallReplacesAnIDThatCannotBeSigned(t *testing.T) {
 	}
 }
 
+func TestAJobWhoseKeyIsInDoubtKeepsItsID(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		first := w.begin(g)
+		w.refuse(service.Refusal{Code: service.Retry, InDoubt: true, OfKey: true}, func(call *service.Call) bool { return call.ID.Stamp.Cell == 0 })
+		time.Sleep(time.Minute)
+		if w.want("retry", sign(g)); w.row.ID != first {
+			t.Error("the job went through other IDs, which could fare no better")
+		}
+		w.cell = 1 // which has the key
+		w.want("signed", sign(g))
+	})
+}
+
 func TestAJobLeavesACellThatIsDown(t *testing.T) {
 	inWorld(t, func(w *world, g *jobs.Gateway) {
 		first := w.begin(g)

@@ -39,6 +39,8 @@ type Refusal struct {
 	InDoubt bool
 	// Unheard goes with InDoubt. It is the parties whose word is missing, and may be empty.
 	Unheard ident.PartySet
+	// OfKey goes with InDoubt. The doubt is whether the key exists, so another ID would fare no better.
+	OfKey bool
 	// Absent goes with Retry. It is the parties without which no key can be made, and that are out of reach.
 	Absent ident.PartySet
 	// Unfinished is for a job's lookup. The job has no outcome, and gets none until somebody signs or cancels it.
