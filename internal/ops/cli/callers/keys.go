@@ -2,8 +2,8 @@ package callers
 
 import (
 	"bufio"
-	"context"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
