@@ -4,7 +4,7 @@
 #    or: scripts/bench-jobs.sh vault [FLAG...], with those of bench/vault.
 #
 #   STANDBY=no    has no standby.
-#   CHECKSUMS=no  makes the server without data_checksums, so that each job has a twin.
+#   CHECKSUMS=no  makes the server without data_checksums.
 #   POOLER=yes    puts PgBouncer before it, with that program's defaults.
 #   ROWS=N        first fills the table with N old jobs, and prunes them during the load.
 set -euo pipefail
@@ -69,7 +69,7 @@ ask CHECKPOINT
 jobs="FROM oncesig_gateway_jobs WHERE namespace = 'dev' AND request_id <> '' AND written > now() - interval '1 day'"
 prune() {
 	until [ -n "$(ask "SELECT 1 $jobs LIMIT 1")" ]; do sleep 1; done
-	exec "$oncesig" jobs prune --config "$(find "$dir/run" -name c1.toml)" --namespace dev --older-than 7d
+	exec "$oncesig" jobs prune --config "$(find "$dir/run" -name c1.toml)" --namespace dev --older-than 7d --forget
 }
 pruning=
 if [ "${ROWS:-0}" != 0 ]; then

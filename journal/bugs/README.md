@@ -12,7 +12,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
-- [A client that has just filled the room loses some signatures if another begins at once](newcomer-calls-in-a-debt.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [An old epoch that joins two stale copies can hide a key from its successor](merged-histories-hide-key-from-successor.md)
@@ -180,6 +179,23 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Jobs (`node/jobs`)
 
+- [With the fourth party 440 ms away, no listing of jobs ended](listing-never-ends-with-a-far-party.md)
+- [A listing showed the job store's identity to every monitoring role](listing-shows-job-store-identity.md)
+- [A stale copy of the store said that a signed job "has no signature"](stale-copy-denies-signed-job.md)
+- [A job whose last commit was lost with its gateway was signed again](lost-last-commit-signs-job-again.md)
+- [A file of jobs that was restored after a crash passed the witness](crashed-journal-hides-restored-file.md)
+- [A restore beside busy gateways went unseen](restore-under-load-hides-lost-jobs.md)
+- [With `data_checksums`, a zeroed page had its jobs signed again](zeroed-page-signs-jobs-again.md)
+- [A flipped bit in a migrated job gave wrong answers](migrated-jobs-have-no-checksum.md)
+- [One damaged job kept every other job of its batch from ending](damaged-job-fails-its-whole-batch.md)
+- [A job store that went back during the upgrade from 0.7.0 signed its jobs again](upgrade-forgets-that-store-lost-jobs.md)
+- [After a succession, an unfinished job was denied by the old epoch's policies](old-epoch-denies-unfinished-job.md)
+- [A pruned job was signed again, even one that was `never_signed`](pruned-job-is-signed-again.md)
+- [`jobs prune` did not end while the old traffic was steady](prune-never-ends-under-steady-traffic.md)
+- [With PostgreSQL's disk full, every job failed and the gateway looked healthy](full-database-looks-healthy.md)
+- [A listing of jobs could wait five seconds for a frozen database](listing-waits-five-seconds-for-the-store.md)
+- [A listing of jobs took an empty `job_space`](listing-takes-empty-job-space.md)
+- [`REINDEX` deadlocked, `doctor` misjudged standbys, and a listing by key had no children](five-faults-of-running-a-job-store.md)
 - [A party that returned with 256 old marks dropped the newest, and counted as level](returning-party-drops-newest-mark.md)
 - [A successor with new coordinators never got the marks](successor-never-gets-the-marks.md)
 - [With two distant cells, two primaries each signed a job](distant-cells-let-two-primaries-sign.md)
@@ -595,6 +611,11 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Stored signatures and disks (`party/results`, `party/space`, `host/disk`)
 
+- [One client's refused requests deleted an idle client's signatures](refused-requests-delete-others-signatures.md)
+- [When the room shrank, an idle small client lost all its signatures](shrinking-room-deletes-small-client.md)
+- [Of two clients whose IDs shared three bytes, one's flood deleted the other's signatures](clients-with-like-ids-share-one-account.md)
+- [A party deleted audit records that nobody had exported](unexported-audit-is-deleted.md)
+- [A client that has just filled the room loses some signatures if another begins at once](newcomer-calls-in-a-debt.md)
 - [A party that started before its volume was mounted lost signatures](../missed-mounts.md)
 - [A party whose volume was away for seconds deleted its records when it returned](absent-volume-deletes-records.md)
 - [Files of results that were damaged in place kept their room, and the guard passed](damaged-files-keep-their-room.md)
