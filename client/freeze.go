@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,8 @@ type Target struct {
 const (
 	// freezesAtOnce keeps within what a party allows one coordinator.
 	freezesAtOnce = 4
+	// fewHalves are sent even after the timeout, so that a few unknown keys stop no other.
+	fewHalves = 16
 	// freezeTry is how long a coordinator gets to read a batch's states and change them.
 	freezeTry = 2*service.FreezePatience + time.Second
 )
@@ -130,8 +133,14 @@ func (t Target) inner() freeze.Target {
 // batchTry is one try of a batch, at one coordinator.
 type batchTry[Reply any] func(context.Context, pb.SignerClient) (*Reply, error)
 
+// targetBatch is some targets of one call.
+type targetBatch struct {
+	unaryCall
+	targets []freeze.Target
+}
+
 // eachQuery checks all the targets, tries each batch until it has a reply, and passes those to take, one at a time.
-// Each has a round before any has another, and one that fails stops no other. Each timeout that ends a batch earns one more.
+// Each has a round before any has another, and one that fails stops no other. Each timeout with a reply earns one more.
 func eachQuery[Reply any](ctx context.Context, c *Client, group string, targets []Target,
 	begin func(freeze.Query) batchTry[Reply], take func(freeze.Query, *Reply),
 ) error {
@@ -140,42 +149,60 @@ func eachQuery[Reply any](ctx context.Context, c *Client, group string, targets 
 		return err
 	}
 	var mu sync.Mutex
-	var left []*unaryCall
-	for some := range slices.Chunk(distinct, freeze.MaxItems) {
+	var unsent, left []*targetBatch
+	replied := false
+	add := func(some []freeze.Target) {
 		q := freeze.Query{Group: pb.Group(group), Targets: some}
 		try := begin(q)
-		left = append(left, &unaryCall{client: c, perTry: freezeTry, missed: misses{}, call: func(ctx context.Context, api pb.SignerClient) error {
+		unsent = append(unsent, &targetBatch{unaryCall{client: c, perTry: freezeTry, missed: misses{}, call: func(ctx context.Context, api pb.SignerClient) error {
 			reply, err := try(ctx, api)
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
+				replied = true
 				take(q, reply)
 			}
 			return err
-		}})
+		}}, some})
+	}
+	for some := range slices.Chunk(distinct, freeze.MaxItems) {
+		add(some)
 	}
 	var final error
-	for before := 0; len(left) > 0 && len(left) != before && (before == 0 || ctx.Err() == nil); {
-		before = len(left)
-		err = c.repeat(ctx, func(context.Context) (again error) {
-			had := left
-			left = nil
+	sweep := func(retrying context.Context) (again error) {
+		unsent, left = append(unsent, left...), nil
+		for len(unsent) > 0 {
+			had := unsent
+			unsent = nil
 			for i, err := range c.roundOfEach(ctx, had) {
-				if errors.Is(err, ErrRetry) {
+				switch some := had[i].targets; {
+				case errors.Is(err, ErrRetry):
 					left, again = append(left, had[i]), cmp.Or(again, err)
-				} else {
+				case !errors.Is(err, ErrUnknownKey):
+					final = cmp.Or(final, err)
+				case !slices.ContainsFunc(some, func(t freeze.Target) bool { return t.Key != some[0].Key }):
+					final = fmt.Errorf("%w: %v", err, some[0].Key)
+				case len(unsent) < fewHalves || !expired(retrying):
+					// The refusal does not say which key, so the others are found by halving.
+					add(some[:len(some)/2])
+					add(some[len(some)/2:])
+					fallthrough
+				default:
 					final = cmp.Or(final, err)
 				}
 			}
-			return again
-		})
+		}
+		return again
+	}
+	for err = c.repeat(ctx, sweep); len(left) > 0 && replied && ctx.Err() == nil; err = c.repeat(ctx, sweep) {
+		replied = false
 	}
 	return cmp.Or(final, err)
 }
 
 // roundOfEach keeps only as many batches under way as should end in half of a coordinator's patience.
 // More would all be late together on slow parties, at every try (rule 33).
-func (c *Client) roundOfEach(ctx context.Context, batches []*unaryCall) []error {
+func (c *Client) roundOfEach(ctx context.Context, batches []*targetBatch) []error {
 	errs := make([]error, len(batches))
 	var calls sync.WaitGroup
 	underWay, room := 0, 1

@@ -8,8 +8,10 @@ Of 600 targets, the last 100 went on signing in the living cell, however often t
 
 **Fix.** Batches take turns: each is sent before any is repeated, and the first error comes at the end. A batch keeps its marks between its turns.
 
-**Cost.** None.
+One unknown key likewise stopped the rest of its batch, in all three SDKs. The refusal does not say which, so they halve the batch until it is alone, and name it.
 
-**Test.** The row "every batch is frozen while a cell is down" in `test/interop/calls_test.go`.
+**Cost.** About 20 more calls for an unknown key. A list of nothing else takes the whole timeout to fail.
+
+**Test.** The rows "every batch is frozen while a cell is down" and "an unknown key stops no other's freeze" in `test/interop/calls_test.go`.
 
 State: fixed

@@ -36,6 +36,7 @@ type callCase struct {
 var ed25519Cases = []callCase{
 	{"input is copied at the call", nil, caller.copiesItsInput},
 	{"a target may be listed twice", nil, caller.repeatsATarget},
+	{"an unknown key stops no other's freeze", nil, caller.listsAnUnknownKey},
 	{"a thaw that was given up ends no later freeze", nil, caller.givesUpAThaw},
 	{"calls end at their timeout, however many", nil, caller.waitsOutAnOutage},
 	{"an approver refuses a secret that is not sound", nil, caller.readsSecrets},
@@ -183,6 +184,14 @@ func (c caller) repeatsATarget() {
 	}
 	c.want(succeeds, c.question("thaw", targets...))
 	c.want("^ok false", c.question("frozen", targets...))
+}
+
+func (c caller) listsAnUnknownKey() {
+	targets := c.targets("beside an unknown key", 151)
+	unknown, _ := targets[0].Key.Derive("child")
+	if c.want("^unknown_key: .*"+unknown.String(), c.question("freeze", slices.Insert(slices.Clone(targets), 70, item{Key: unknown})...)) != nil {
+		c.wantStopped(targets)
+	}
 }
 
 // relay leads to the first gateway once it is open, and hangs up until then.

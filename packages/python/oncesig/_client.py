@@ -15,7 +15,7 @@ from urllib.parse import urlencode
 
 from nacl.exceptions import CryptoError
 
-from ._errors import BadReply, IdConflict, Invalid, OncesigError, Retry, WrongJobSpace, failure
+from ._errors import BadReply, IdConflict, Invalid, OncesigError, Retry, UnknownKey, WrongJobSpace, failure
 from ._gateways import Gateways, Try, in_turns, start
 from ._gather import Company, Gatherer
 from ._keys import Curve, check_curve_name, derive, derive_key, key_bytes, normalize, path_text, verify
@@ -316,8 +316,8 @@ class Client:
             return [results.get(i, error) for i in range(len(jobs))]
         batches = list(_batches(sound, space))
         span.allow(len(batches), charge=_BATCH_JOBS)
-        sends = [functools.partial(self._sign_all, span, batch, space, results.__contains__, end) for batch in batches]
-        for at, why in in_turns(span, sends).items():
+        failed = in_turns(span, batches, lambda batch: self._sign_all(span, batch, space, results.__contains__, end))
+        for at, why in failed.items():
             results.update({i: why for i in batches[at] if i not in results})
         return [results[i] for i in range(len(jobs))]
 
@@ -470,8 +470,22 @@ def _fields(target: Target, **mark: str) -> _Fields:
 def _each_batch(span: Span, batches: list[list[Target]], send: Callable[[Span, list[Target]], None]) -> None:
     """Raises the first error once every batch has had its turn. A freeze or a thaw asks twice about each."""
     span.allow(2 * len(batches), _FREEZE_TIME)
-    if errors := in_turns(span, [functools.partial(send, span, some) for some in batches]):
-        raise errors[min(errors)]
+    batches, unknown = batches[:], list[OncesigError]()
+
+    def send_or_halve(some: list[Target]) -> None:
+        try:
+            send(span, some)
+        except UnknownKey as error:
+            # The refusal does not say which key, so the others are found by halving.
+            if any(target.key != some[0].key for target in some):
+                batches.extend(_split(some, (len(some) + 1) // 2))
+                unknown.append(error)
+            else:
+                unknown.insert(0, failure(error.code, f"{error.message}: {some[0].key}", error.field))
+
+    errors = in_turns(span, batches, send_or_halve)
+    for error in [*unknown, *errors.values()]:
+        raise error
 
 
 def _take(job: Job, curve: Curve) -> _Taken:

@@ -263,25 +263,27 @@ def start(send: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
     return future
 
 
-def in_turns(span: Span, batches: Sequence[Callable[[], None]]) -> dict[int, OncesigError]:
-    """Sends every batch before it repeats one that got Retry. It returns the errors of those that failed, by place."""
+def in_turns(span: Span, batches: list[T], send: Callable[[T], None]) -> dict[int, OncesigError]:
+    """Sends every batch, and any that `send` adds, before it repeats one that got Retry. It returns errors by place."""
     errors: dict[int, OncesigError] = {}
-    left = dict(enumerate(batches))
+    ended: set[int] = set()
     for sweep in itertools.count():
-        span.sweep = sweep if len(left) > 1 else None
-        for i, send in list(left.items()):
+        for i, batch in enumerate(batches):
+            if i in ended:
+                continue
+            span.sweep = sweep if len(batches) - len(ended) > 1 else None
             try:
-                send()
+                send(batch)
                 errors.pop(i, None)
             except Retry as error:
                 errors.setdefault(i, error)  # since the last try may have had no time to learn the cause
                 continue
             except OncesigError as error:
                 errors[i] = error
-            del left[i]
-        if left:
+            ended.add(i)
+        if len(ended) < len(batches):
             wait([span.gone], min(random.uniform(0.5, 1) * ROOM_PAUSE * 2 ** min(sweep, 4), span.left()))
-        if not left or not span.left():
+        if len(ended) == len(batches) or not span.left():
             break
     return errors
 

@@ -1,7 +1,7 @@
 import { setImmediate } from "node:timers/promises";
 import { isUint8Array } from "node:util/types";
 import pLimit from "p-limit";
-import { BadReply, failure, IdConflict, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
+import { BadReply, failure, IdConflict, Invalid, OncesigError, Retry, UnknownKey, WrongJobSpace } from "./errors.js";
 import { type Company, Gatherer } from "./gather.js";
 import { Gateways, inTurns, until } from "./gateways.js";
 import { checkCurveName, type Curve, derive, deriveKey, keyBytes, normalize, pathText, verify, verifyAside } from "./keys.js";
@@ -157,7 +157,7 @@ export class Client {
       const space = await this.#jobSpace(span);
       const all = [...batches(taken, space)];
       span.allow(all.length, 0, batchJobs);
-      for (const [batch, error] of await inTurns(span, all, (batch) => this.#signAll(batch, space, renewing, span))) endRest(batch, results, error);
+      for (const [batch, error] of await inTurns(span, new Set(all), (batch) => this.#signAll(batch, space, renewing, span))) endRest(batch, results, error);
     } catch (error) {
       if (!(error instanceof OncesigError)) throw error;
       unsent = error;
@@ -343,7 +343,16 @@ function split<Item>(items: Item[], size: number): Item[][] {
 // Throws the first error once every batch has had its turn. A freeze or a thaw asks twice about each.
 async function eachBatch(span: Span, all: Target[][], send: (some: Target[]) => Promise<unknown>) {
   span.allow(2 * all.length, freezeTime);
-  for (const error of (await inTurns(span, all, send)).values()) throw error;
+  const [left, unknown] = [new Set(all), [] as OncesigError[]];
+  const sendOrHalve = (some: Target[]) => send(some).catch((error: unknown) => {
+    if (!(error instanceof UnknownKey)) throw error;
+    if (some.every(({ key }) => key === some[0].key)) return unknown.unshift(failure(error.code, `${error.message.slice(error.code.length + 2)}: ${some[0].key}`, error.field));
+    // The refusal does not say which key, so the others are found by halving.
+    for (const half of split(some, Math.ceil(some.length / 2))) left.add(half);
+    return unknown.push(error);
+  });
+  const errors = await inTurns(span, left, sendOrHalve);
+  for (const error of [...unknown, ...errors.values()]) throw error;
 }
 
 function endRest(batch: Taken[], results: Results, error: OncesigError) {

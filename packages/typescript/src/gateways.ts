@@ -48,13 +48,12 @@ export function until<Result>(promise: Promise<Result>, signal?: AbortSignal): P
   });
 }
 
-/** Sends every batch before it repeats one that got `Retry`. It returns the errors of those that failed. */
-export async function inTurns<Batch>(span: Span, batches: Batch[], send: (batch: Batch) => Promise<unknown>): Promise<Map<Batch, OncesigError>> {
+/** Sends every batch, and any that `send` adds, before it repeats one that got `Retry`. It returns the errors of those that failed. */
+export async function inTurns<Batch>(span: Span, left: Set<Batch>, send: (batch: Batch) => Promise<unknown>): Promise<Map<Batch, OncesigError>> {
   const errors = new Map<Batch, OncesigError>();
-  const left = new Set(batches);
   for (let sweep = 0; ; sweep++) {
-    span.sweep = left.size > 1 ? sweep : undefined;
     for (const batch of left) {
+      span.sweep = left.size > 1 ? sweep : undefined;
       try {
         await send(batch);
         errors.delete(batch);

@@ -169,7 +169,7 @@ or a lost reply, run the same command again.`,
 		if err := sendLots(cmd, "importing keys", lots, func(ctx context.Context, turn int, lot []byte) error { return c.ImportLot(ctx, turn, lot, false) }); err != nil {
 			return fmt.Errorf("%w\nKeys imported so far are kept, and none is imported twice. Run the same command again, or if a label was taken, deal those keys anew under other labels", err)
 		}
-		return printer.print(cmd.OutOrStdout(), keys...)
+		return printer.printMade(cmd, c, keys)
 	}
 	return cmd
 }

@@ -3,7 +3,6 @@ package callers
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -120,25 +119,30 @@ mean it, put -- before it.`,
 		if err != nil {
 			return err
 		}
-		if err := markFrozen(cmd.Context(), c, group, keys); err != nil {
-			fmt.Fprintln(cmd.ErrOrStderr(), "these lines do not say which keys are frozen:", err)
-		}
-		return printer.print(cmd.OutOrStdout(), keys...)
+		return printer.printMade(cmd, c, keys)
 	}
 	return cmd
 }
 
-// markFrozen adds what the reply to a create leaves out.
-func markFrozen(ctx context.Context, c *client.Client, group string, keys []client.Key) error {
-	targets := make([]client.Target, len(keys))
-	for i, key := range keys {
-		targets[i].Key = key.ID
+// printMade first asks which keys are frozen, since the reply that made them does not say.
+func (p *keyPrinter) printMade(cmd *cobra.Command, c *client.Client, keys []client.Key) error {
+	byGroup, frozen := map[string][]client.Target{}, map[client.KeyID]bool{}
+	for _, key := range keys {
+		byGroup[key.Group] = append(byGroup[key.Group], client.Target{Key: key.ID})
 	}
-	frozen, err := c.Frozen(ctx, group, targets...)
-	for i := range frozen {
-		keys[i].Frozen = frozen[i]
+	for group, targets := range byGroup {
+		states, err := c.Frozen(cmd.Context(), group, targets...)
+		if err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "these lines do not say which keys of %q are frozen: %v\n", group, err)
+		}
+		for i, state := range states {
+			frozen[targets[i].Key] = state
+		}
 	}
-	return err
+	for i := range keys {
+		keys[i].Frozen = frozen[keys[i].ID]
+	}
+	return p.print(cmd.OutOrStdout(), keys...)
 }
 
 // previewKeys prints what `keys create` would, with "new" for each key that it would make.
