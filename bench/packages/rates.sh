@@ -26,7 +26,7 @@ while read -r pid config url; do
 	sed -i "1i tls_cert = '$dir/api.crt'\ntls_key = '$dir/api.key'" "$config"
 	bin/oncesig coordinator --config "$config" >>"$dir/dev.log" 2>&1 &
 	curl -sf --retry 30 --retry-delay 1 --retry-all-errors -o /dev/null "$url/readyz?jobs"
-done < <(jq -r '.coordinators[] | "\(.pid) \(.config) \(.url)"' "$dir/dev/dev.json")
+done < <(jq -r '.coordinators[] | "\(.pid) \(.argv[-1]) \(.url)"' "$dir/dev/dev.json")
 
 ONCESIG_URL=$(jq -r '[.coordinators[].url | sub("http"; "https")] | join(",")' "$dir/dev/dev.json") ONCESIG_TOKEN=$(jq -r .token "$dir/dev/dev.json")
 export ONCESIG_URL ONCESIG_TOKEN
