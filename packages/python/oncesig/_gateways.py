@@ -150,7 +150,8 @@ class Gateways:
         tries, next_at, newest, size = 0, began, None, None
         absence: Retry | None = None
         cutoff, refused_at = math.inf, -math.inf
-        purse.begin()
+        rounds, paid_up_to = 0, 0  # that have been paid for, and the last try that they cover
+        purse.begin(len(order))
         try:
             while span.left() and (now := time.monotonic()) < cutoff:
                 if now >= next_at:
@@ -160,9 +161,12 @@ class Gateways:
                     gateway, next_at, paid = order[tries % len(order)], now + ROOM_PAUSE, tries > 0 and not slow
                     busy = page and any(sent.gateway == gateway for sent in running.values())
                     # A call's own repeats never keep it from a gateway that may be quick.
-                    if busy or (paid and not purse.pay(size, 0 if gateway in slow_at else _repeated(running))):
+                    own, due = 0 if gateway in slow_at else _repeated(running), rounds if tries > paid_up_to else None
+                    if busy or (paid and not purse.pay(size, own, due)):
                         tries += gateway in slow_at
                     else:
+                        if due is not None:
+                            rounds, paid_up_to = rounds + 1, tries + len(order) - 1
                         # If a firewall has dropped the last try's connection, it has dropped the idle ones too.
                         since = began if gateway in slow_at else 0
                         slow_at.add(gateway)
@@ -201,6 +205,9 @@ class Gateways:
                     if isinstance(error, Retry):
                         refused_at = refused_at if sent.paid else time.monotonic()
                         span.refused(error.message)
+                    # To leave a gateway that is gone adds nothing to the load.
+                    if isinstance(error, _Unreachable) and not sent.paid and sent.gateway not in slow_at:
+                        paid_up_to = max(paid_up_to, len(order) - 1)
                     # A party is down. Another gateway may yet reach it, but is not waited for long.
                     if isinstance(error, Retry) and error.absent:
                         absence, cutoff = error, min(cutoff, time.monotonic() + TRY_TIME)

@@ -47,7 +47,10 @@ class Span:
 
 
 class Purse:
-    """Pays for the tries after a call's first, so that they add little to an overload."""
+    """Pays for the tries after a call's first, so that they add little to an overload.
+
+    One payment is for a round of all the gateways. If each try cost one, a gateway that is down would use them up.
+    """
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
@@ -56,10 +59,10 @@ class Purse:
         self._calls = self._bytes = 0
         self._shed_at: dict[int, float] = {}
 
-    def begin(self) -> None:
+    def begin(self, gateways: int) -> None:
         with self._lock:
             self._calls += 1
-            self._earn(EARNING)
+            self._earn(EARNING / gateways)
 
     def end(self, size: int) -> None:
         """Ends a call, whose repeats still hold so many bytes."""
@@ -67,13 +70,15 @@ class Purse:
             self._calls -= 1
             self._bytes -= size
 
-    def pay(self, size: int, ignored: int) -> bool:
+    def pay(self, size: int, ignored: int, round_number: int | None) -> bool:
+        """Takes room for a repeat, and pays for any round that it begins. Half the savings are for first rounds."""
         with self._lock:
             self._earn(0)
             fits = size == 0 or self._bytes == ignored or self._bytes - ignored + size <= REPEAT_ROOM
-            if paid := fits and self._saved >= 1:
-                self._saved, self._bytes = self._saved - 1, self._bytes + size
-            return paid
+            if not fits or (round_number is not None and self._saved < (1 + MIN_SAVINGS / 2 if round_number else 1)):
+                return False
+            self._saved, self._bytes = self._saved - (round_number is not None), self._bytes + size
+            return True
 
     def free(self, size: int) -> None:
         with self._lock:

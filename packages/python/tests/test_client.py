@@ -678,7 +678,7 @@ def test_repeats_keep_to_a_budget_which_no_freeze_waits_for(gateway, monkeypatch
     client = client_of(busy, other, job_space="ours", timeout=1, hedge_after=0.01)
     with ThreadPoolExecutor(50) as pool:
         list(pool.map(lambda _: pytest.raises(oncesig.Retry, client.lookup, JOB), range(50)))
-    assert len(busy.got) + len(other.got) <= 50 + 32 + 5
+    assert len(busy.got) + len(other.got) <= 50 + 2 * 32 + 5
     assert not client.frozen([oncesig.Target(KEY)])[0].frozen
 
 
@@ -712,3 +712,23 @@ def test_a_long_list_waits_out_the_rate_limit_that_its_last_batch_used_up(gatewa
 
     limited = gateway(answer)
     assert len(client_of(limited).create_keys(list(map(str, range(1001))))) == 1001
+
+
+def test_a_backlog_gets_past_gateways_that_refuse_all(gateway, monkeypatch):
+    monkeypatch.setattr(oncesig._limits, "TRICKLE", 0)
+    monkeypatch.setattr(oncesig._limits, "SHED_FOR", 0)
+    back = gateway(lambda call: sign_all(call) if names_in(call)[0] in seen else seen.add(*names_in(call)) or busy)
+    seen, busy, jobs = set(), {"code": "retry"}, [job_of(str(i)) for i in range(100)]
+    client = client_of(back, gateway(lambda _: 502), gateway(lambda _: busy), job_space="ours", hedge_after=0.12)
+    with ThreadPoolExecutor(100) as pool:
+        assert list(pool.map(client.lookup, jobs)) == [signature_of(job.message) for job in jobs]
+
+
+def test_calls_that_are_stuck_leave_enough_for_a_failover(gateway, monkeypatch):
+    monkeypatch.setattr(oncesig._limits, "TRICKLE", 0)
+    first, second = gateway(lambda _: {"code": "retry"}), gateway(lambda _: {"code": "retry"})
+    client = client_of(first, second, job_space="ours", timeout=2, hedge_after=0.001)
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda _: pytest.raises(oncesig.Retry, client.lookup, JOB), range(8)))
+    second.answer, client._gateways.timeout = sign_all, 30
+    assert client.lookup(JOB) == signature_of(JOB.message)

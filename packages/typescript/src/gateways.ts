@@ -137,7 +137,7 @@ export class Gateways {
   async #callAny<Result>(order: number[], call: Call<Result>): Promise<Result> {
     call.span.signal?.throwIfAborted();
     if (call.span.left() === 0) throw failure("retry", "no gateway answered in time");
-    this.#purse.begin();
+    this.#purse.begin(order.length);
     const ended = new AbortController();
     setMaxListeners(0, ended.signal); // one for each try that is running
     const answer = new Promise<Result>((resolve, reject) => {
@@ -162,6 +162,7 @@ export class Gateways {
     let repeated = 0;
     let size: number | undefined; // of the next try, at most
     let refusedAt = -Infinity;
+    let [rounds, paidUpTo] = [0, 0]; // that have been paid for, and the last try that they cover
 
     const usual = () => this.#usual.get(kind) ?? 0;
     const learn = (took: number) => this.#usual.set(kind, 0.8 * usual() + 0.2 * took);
@@ -214,6 +215,8 @@ export class Gateways {
         else throw error;
         if (error instanceof Retry && room === undefined) refusedAt = performance.now();
         if (error instanceof Retry) span.refused(error.message);
+        // To leave a gateway that is gone adds nothing to the load.
+        if (error instanceof Unreachable && room === undefined && performance.now() - sent < tryTime) paidUpTo = Math.max(paidUpTo, order.length - 1);
         // A party is down. Another gateway may yet reach it, but is not waited for long.
         if (error instanceof Retry && error.absent.length > 0) sleep(tryTime, undefined, { signal: ended }).then(() => reject(error), reject);
         if (misses.size < order.length) return;
@@ -231,18 +234,20 @@ export class Gateways {
     };
 
     // Returns nothing if the try must wait to be paid for, or for an earlier one.
-    const takeTurn = (gateway: number, first: boolean, queued: number) => {
+    const takeTurn = (gateway: number, tries: number, queued: number) => {
       if (running.has(gateway)) return undefined;
       const now = performance.now();
       // Under lasting overload, every try would otherwise be sent too late for its answer. One that has hardly waited is always sent.
       const allowance = 4 * (now - queued);
       if (span.deadline - now < Math.min(2 * usual(), allowance)) return Promise.resolve();
-      if (first || call.slow) return attempt(gateway, prepare(call), undefined, allowance);
+      if (tries === 0 || call.slow) return attempt(gateway, prepare(call), undefined, allowance);
       // A try has only what is still wanted when it is sent.
       const prepared = size === undefined ? prepare(call) : undefined;
       size ??= prepared?.text?.length ?? 0;
       // A call's own repeats never keep it from a gateway that may be quick.
-      return this.#purse.pay(size, slowAt.has(gateway) ? 0 : repeated) ? attempt(gateway, prepared ?? prepare(call), size, allowance) : undefined;
+      if (!this.#purse.pay(size, slowAt.has(gateway) ? 0 : repeated, tries > paidUpTo ? rounds : undefined)) return undefined;
+      if (tries > paidUpTo) [rounds, paidUpTo] = [rounds + 1, tries + order.length - 1];
+      return attempt(gateway, prepared ?? prepare(call), size, allowance);
     };
 
     const pause = (time: number) => sleep(Math.min(time, longestTimer), undefined, { signal: ended }).catch(() => undefined);
@@ -254,7 +259,7 @@ export class Gateways {
       await new Promise<void>((sent) => {
         const queued = performance.now();
         void this.#turns[gateway][call.slow ? "slow" : "quick"](async () => {
-          if (!ended.aborted && !span.signal?.aborted) tried = takeTurn(gateway, tries === 0, queued)?.catch(reject);
+          if (!ended.aborted && !span.signal?.aborted) tried = takeTurn(gateway, tries, queued)?.catch(reject);
           sent();
           if (tried) await Promise.race([tried, sleep(turnTime)]);
         });

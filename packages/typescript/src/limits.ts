@@ -52,7 +52,10 @@ export class Span {
   }
 }
 
-/** Pays for the tries after a call's first, so that they add little to an overload. */
+/**
+ * Pays for the tries after a call's first, so that they add little to an overload.
+ * One payment is for a round of all the gateways. If each try cost one, a gateway that is down would use them up.
+ */
 export class Purse {
   #saved = minSavings;
   #at = performance.now();
@@ -60,20 +63,22 @@ export class Purse {
   #bytes = 0;
   readonly #shedAt = new Map<number, number>();
 
-  begin() {
+  begin(gateways: number) {
     this.#calls++;
-    this.#earn(earning);
+    this.#earn(earning / gateways);
   }
 
   end() {
     this.#calls--;
   }
 
-  pay(size: number, ignored: number): boolean {
+  /** Takes room for a repeat, and pays for any round that it begins. Half the savings are for first rounds. */
+  pay(size: number, ignored: number, round?: number): boolean {
     this.#earn(0);
     const taken = this.#bytes - ignored;
-    if (this.#saved < 1 || (size > 0 && taken > 0 && taken + size > repeatRoom)) return false;
-    this.#saved--;
+    if (size > 0 && taken > 0 && taken + size > repeatRoom) return false;
+    if (round !== undefined && this.#saved < (round > 0 ? 1 + minSavings / 2 : 1)) return false;
+    if (round !== undefined) this.#saved--;
     this.#bytes += size;
     return true;
   }

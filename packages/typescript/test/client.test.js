@@ -424,7 +424,7 @@ test("repeats keep to a budget, which no freeze waits for", async (t) => {
   const [busy, other] = [await gateway(t, () => ({ code: "retry" })), await gateway(t, (body) => (body.keys ? { states: [{}] } : { code: "retry" }))];
   const client = clientOf([busy, other], { jobSpace: "ours", timeout: 1000, hedgeAfter: 10 });
   await Promise.all(Array.from({ length: 50 }, () => assert.rejects(client.lookup(job), oncesig.Retry)));
-  assert.ok(busy.got.length + other.got.length <= 50 + 32 + 5, `${busy.got.length + other.got.length} tries`);
+  assert.ok(busy.got.length + other.got.length <= 50 + 2 * 32 + 5, `${busy.got.length + other.got.length} tries`);
   assert.equal((await client.frozen([{ key }]))[0].frozen, false);
 });
 
@@ -448,4 +448,24 @@ test("a long list waits out the rate limit that its last batch used up", async (
     return { code: "retry", message: "this client is over its limit of 2 requests a second at this gateway" };
   });
   assert.equal((await clientOf([limited]).createKeys(Array.from({ length: 1001 }, (_, i) => `${i}`))).length, 1001);
+});
+
+test("a backlog gets past gateways that refuse all", async (t) => {
+  const seen = new Set();
+  const back = await gateway(t, (body) => (seen.has(body.job) ? signed(body) : seen.add(body.job) && { code: "retry" }));
+  const client = clientOf([back, await gateway(t, () => 502), await gateway(t, () => ({ code: "retry" }))], { jobSpace: "ours", hedgeAfter: 120 });
+  // At 5 tries a second, these would take minutes.
+  await Promise.all(Array.from({ length: 300 }, (_, i) => client.lookup({ ...job, job: `${i}` })));
+});
+
+test("calls that are stuck leave enough for a failover", async (t) => {
+  t.mock.method(performance, "now", () => 0);
+  const stuck = new AbortController();
+  const second = await gateway(t, (body) => (stuck.signal.aborted ? signed(body) : { code: "retry" }));
+  const client = clientOf([await gateway(t, () => ({ code: "retry" })), second], { jobSpace: "ours", hedgeAfter: 1 });
+  const calls = Promise.allSettled(Array.from({ length: 8 }, () => client.lookup(job, { signal: stuck.signal })));
+  await sleep(2000);
+  stuck.abort();
+  await calls;
+  assert.deepEqual(await client.lookup(job), signatureOf(job.message));
 });

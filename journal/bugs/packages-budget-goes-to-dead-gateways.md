@@ -1,0 +1,15 @@
+# The packages' new budget was spent on gateways that were down
+
+**Found by** a model tester, by reading.
+
+With one gateway dead, a backlog drained at about ten calls a second and timed out, where 0.8.0 had cleared it at once. No release had this.
+
+**Cause.** Each repeat cost one try, and a call's order of gateways is fixed. So a backlog paid for the dead one first, and an answer refunded less than its call had spent. Calls that kept getting `retry` also took all that trickled in.
+
+**Fix.** One payment covers a round of all the gateways, and a new call earns that much less. Half the savings are kept for first rounds. Leaving a gateway that fails at once is free.
+
+**Cost.** A full purse pays for 32 rounds, and not 32 tries.
+
+**Test.** "a backlog gets past gateways that refuse all" and "calls that are stuck leave enough for a failover", in both packages.
+
+State: fixed
