@@ -1,8 +1,8 @@
 # The packages' new budget was spent on gateways that were down
 
-**Found by** a model tester, by reading.
+**Found by** a model tester.
 
-With one gateway dead, a backlog drained at about ten calls a second and timed out, where 0.8.0 had cleared it at once. No release had this.
+With one gateway dead, a backlog drained at about ten calls a second and timed out, where 0.8.0 had cleared it at once. Five stuck jobs a second left nothing for a failover either. No release had this.
 
 **Cause.** Each repeat cost one try, and a call's order of gateways is fixed. So a backlog paid for the dead one first, and an answer refunded less than its call had spent. Calls that kept getting `retry` also took all that trickled in.
 

@@ -32,7 +32,9 @@ func serveNames(t *testing.T, ending *atomic.Int32) (address string) {
 			m.Response, m.Additionals = true, nil
 			if q := m.Questions[0]; q.Name.String() != "c1.example.com." {
 				m.RCode = dnsmessage.RCodeNameError
-			} else if q.Type == dnsmessage.TypeA {
+			} else if q.Type == dnsmessage.TypeAAAA { // where nothing listens
+				m.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class, TTL: 1}, Body: &dnsmessage.AAAAResource{AAAA: [16]byte{15: 1}}}}
+			} else {
 				m.Answers = []dnsmessage.Resource{{
 					Header: dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class, TTL: 1},
 					Body:   &dnsmessage.AResource{A: [4]byte{127, 0, 0, byte(ending.Load())}},

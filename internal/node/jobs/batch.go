@@ -402,7 +402,7 @@ func (b *batch) hear(t *task, call *service.Call) {
 		t.Heard(job.HasNone, nil)
 	case no.Code == service.OutcomeUnknown:
 		t.Heard(job.Forgotten, nil)
-	case no.OfKey && call.Op == service.Sign && !b.stranded(t, call): // more rounds would only hold up its batch's reply
+	case no.OfKey && !b.stranded(t, call) && call.Op == service.Sign: // more rounds would only hold up its batch's reply
 		b.end(t, Result{Refusal: &service.Refusal{Code: no.Code, Message: no.Message}, FromParties: true})
 	// Only the store says that a job is cancelled or in conflict. Whoever spoils its ID costs it just that ID.
 	case no.InDoubt, no.Code == service.Cancelled, no.Code == service.Conflict, no.Code == service.Retry && b.stranded(t, call):
