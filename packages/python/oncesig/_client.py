@@ -15,7 +15,7 @@ from urllib.parse import urlencode
 
 from nacl.exceptions import CryptoError
 
-from ._errors import BadReply, IdConflict, Invalid, OncesigError, Retry, WrongJobSpace, failure
+from ._errors import BadReply, IdConflict, Invalid, OncesigError, Retry, UnknownKey, WrongJobSpace, failure
 from ._gateways import Gateways, Try, in_turns, start
 from ._gather import Company, Gatherer
 from ._keys import Curve, check_curve_name, derive, derive_key, key_bytes, normalize, path_text, verify
@@ -38,8 +38,6 @@ _KEYS_IN_CALL = 1000
 _TARGETS_IN_CALL = 500
 # A gateway waits so many seconds for slow parties' word on freezes, and on new keys.
 _FREEZE_TIME, _CREATE_TIME = 9, 60
-# A freeze begins afresh so often, if other owners keep changing its targets.
-_FREEZE_ROUNDS = 5
 # Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a
 # try that is slow to fail.
 _LEAST_PAGE, _FIRST_PAGE = 25, 250
@@ -231,17 +229,14 @@ class Client:
         marked: dict[Target, _Fields] = {}
 
         def send(span: Span, some: list[Target]) -> None:
-            for rounds_left in reversed(range(_FREEZE_ROUNDS)):
-                if some[0] not in marked:
-                    states = self._states(span, some, group)
-                    marked.update({t: _fields(t, next_mark=state.text("next_mark")) for t, state in states.items()})
-                try:
-                    self._freezes(span, "/v1/freeze", "marks", [marked[t] for t in some], group, reason)
-                    return
-                except IdConflict:
-                    del marked[some[0]]
-                    if not rounds_left:
-                        raise
+            if some[0] not in marked:
+                states = self._states(span, some, group)
+                marked.update({t: _fields(t, next_mark=state.text("next_mark")) for t, state in states.items()})
+            try:
+                self._freezes(span, "/v1/freeze", "marks", [marked[t] for t in some], group, reason)
+            except IdConflict:
+                del marked[some[0]]
+                raise failure("retry", "other calls kept freezing or thawing these keys") from None
 
         return lambda span: _each_batch(span, batches, send)
 
@@ -320,9 +315,9 @@ class Client:
         except OncesigError as error:
             return [results.get(i, error) for i in range(len(jobs))]
         batches = list(_batches(sound, space))
-        span.allow(len(batches))
-        sends = [functools.partial(self._sign_all, span, batch, space, results.__contains__, end) for batch in batches]
-        for at, why in in_turns(span, sends).items():
+        span.allow(len(batches), charge=_BATCH_JOBS)
+        failed = in_turns(span, batches, lambda batch: self._sign_all(span, batch, space, results.__contains__, end))
+        for at, why in failed.items():
             results.update({i: why for i in batches[at] if i not in results})
         return [results[i] for i in range(len(jobs))]
 
@@ -399,7 +394,7 @@ class Client:
         batches = _split(labels, _KEYS_IN_CALL)
 
         def create(span: Span) -> list[Key]:
-            span.allow(len(batches), _CREATE_TIME)
+            span.allow(len(batches), _CREATE_TIME, _KEYS_IN_CALL)
             return [key for some in batches for key in self._create(span, some, group)]
 
         return create
@@ -475,8 +470,22 @@ def _fields(target: Target, **mark: str) -> _Fields:
 def _each_batch(span: Span, batches: list[list[Target]], send: Callable[[Span, list[Target]], None]) -> None:
     """Raises the first error once every batch has had its turn. A freeze or a thaw asks twice about each."""
     span.allow(2 * len(batches), _FREEZE_TIME)
-    if errors := in_turns(span, [functools.partial(send, span, some) for some in batches]):
-        raise errors[min(errors)]
+    batches, unknown = batches[:], list[OncesigError]()
+
+    def send_or_halve(some: list[Target]) -> None:
+        try:
+            send(span, some)
+        except UnknownKey as error:
+            # The refusal does not say which key, so the others are found by halving.
+            if any(target.key != some[0].key for target in some):
+                batches.extend(_split(some, (len(some) + 1) // 2))
+                unknown.append(error)
+            else:
+                unknown.insert(0, failure(error.code, f"{error.message}: {some[0].key}", error.field))
+
+    errors = in_turns(span, batches, send_or_halve)
+    for error in [*unknown, *errors.values()]:
+        raise error
 
 
 def _take(job: Job, curve: Curve) -> _Taken:
