@@ -376,9 +376,16 @@ func TestAStandbysDenialIsDoubtedInEveryCall(t *testing.T) {
 			want(t, sign(), nil)
 			time.Sleep(10 * time.Second)
 		}
-		sound.Kill()
-		if err := sign(); !errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrRetry) {
-			t.Errorf("with no other gateway in reach: %v", err)
+		wantDenied := func(when string) {
+			if err := sign(); !errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrRetry) {
+				t.Errorf("%s: %v", when, err)
+			}
 		}
+		thaw := sound.Freeze()
+		c = configure(t, client.Config{Access: gateway}, sound, outdated)
+		wantDenied("with the other gateway silent")
+		thaw()
+		sound.Kill()
+		wantDenied("with no other gateway in reach")
 	})
 }

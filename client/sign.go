@@ -142,6 +142,8 @@ func (c *Client) run(ctx context.Context, call *call) error {
 func (c *Client) quit(now time.Duration, call *call, why error) {
 	switch failure := c.machine.Quit(now, &call.Call); {
 	case errors.Is(why, ErrClosed):
+	case failure.Stands && errors.Is(why, context.DeadlineExceeded):
+		why = failure.Err
 	case failure.Err == nil:
 		why = line.GaveUp(why, c.trouble())
 	case errors.Is(failure.Err, caller.ErrBacklog):

@@ -30,7 +30,9 @@ type Call struct {
 	turn     *queue  // whose turn it holds, if any
 	tried    []*link // those that have failed it in this round
 	deniers  []*link
-	latest   *Try // the one that it waits for, or whose answer is being checked
+	denial   Failure // the latest that was doubted
+	hoped    bool    // a coordinator has said retry
+	latest   *Try    // the one that it waits for, or whose answer is being checked
 	first    Try
 	sendings uint32
 	failure  Failure
@@ -56,6 +58,8 @@ func (t *Try) awaited() bool { return t.Call.latest == t && t.Call.state == sent
 type Failure struct {
 	Link int // whose fault it is, unless Err is nil or ErrBacklog
 	Err  error
+	// Stands means that Err is a denial, and that no gateway has said otherwise.
+	Stands bool
 }
 
 type state uint8

@@ -179,9 +179,11 @@ func (m *Machine) Quit(now time.Duration, c *Call) Failure {
 	m.advance(now)
 	why := c.failure
 	switch {
+	case c.denial.Stands && !c.hoped:
+		why = c.denial
 	case why.Err != nil:
 	case c.state == sent || c.state == checking:
-		why = Failure{c.latest.Conn.Link, ErrNoAnswer}
+		why = Failure{Link: c.latest.Conn.Link, Err: ErrNoAnswer}
 	case m.serving():
 		why.Err = ErrBacklog
 	}

@@ -70,9 +70,11 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 		c.latest = t
 		return c
 	case again:
+		c.hoped = true
 		m.fail(c, refusal)
 	case verdict == Unknown && m.appeal(c, l):
 	case verdict == Denied && m.doubts(c, l):
+		c.denial = Failure{l.number, refusal, true}
 		m.blame(l)
 		m.fail(c, refusal)
 	default:
@@ -143,7 +145,7 @@ func (m *Machine) Checked(now time.Duration, c *Call, flaw error) {
 func (m *Machine) fail(c *Call, err error) {
 	from := m.links[c.latest.Conn.Link]
 	c.on(fail)
-	c.failure, c.tried = Failure{from.number, err}, append(c.tried, from)
+	c.failure, c.tried = Failure{Link: from.number, Err: err}, append(c.tried, from)
 	to := m.pick(c.tried)
 	if from.grade <= Failing && to != nil && to.grade >= Failing && to.grade > from.grade && m.pay(c, from.grade <= Unready) {
 		m.send(c, to)
