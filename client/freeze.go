@@ -175,20 +175,20 @@ func eachQuery[Reply any](ctx context.Context, c *Client, group string, targets 
 			had := unsent
 			unsent = nil
 			for i, err := range c.roundOfEach(ctx, had) {
-				switch some := had[i].targets; {
-				case errors.Is(err, ErrRetry):
-					left, again = append(left, had[i]), cmp.Or(again, err)
-				case !errors.Is(err, ErrUnknownKey):
-					final = cmp.Or(final, err)
-				case !slices.ContainsFunc(some, func(t freeze.Target) bool { return t.Key != some[0].Key }):
+				some := had[i].targets
+				mixed := slices.ContainsFunc(some, func(t freeze.Target) bool { return t.Key != some[0].Key })
+				unknown := errors.Is(err, ErrUnknownKey)
+				if unknown && !mixed {
 					final = fmt.Errorf("%w: %v", err, some[0].Key)
-				case len(unsent) < fewHalves || !expired(retrying):
-					// The refusal does not say which key, so the others are found by halving.
+				} else if !errors.Is(err, ErrRetry) {
+					final = cmp.Or(final, err)
+				}
+				// The refusal does not say which key, so the others are found by halving.
+				if mixed && (unknown || strings.Contains(fmt.Sprint(err), service.LacksKey)) && (len(unsent) < fewHalves || !expired(retrying)) {
 					add(some[:len(some)/2])
 					add(some[len(some)/2:])
-					fallthrough
-				default:
-					final = cmp.Or(final, err)
+				} else if errors.Is(err, ErrRetry) {
+					left, again = append(left, had[i]), cmp.Or(again, err)
 				}
 			}
 		}

@@ -8,7 +8,7 @@ Of 600 targets, the last 100 went on signing in the living cell, however often t
 
 **Fix.** Batches take turns: each is sent before any is repeated, and the first error comes at the end. A batch keeps its marks between its turns.
 
-One unknown key likewise stopped the rest of its batch, in all three SDKs. The refusal does not say which, so they halve the batch until it is alone, and name it.
+One unknown key likewise stopped the rest of its batch, in all three SDKs. The refusal does not say which, so they halve the batch until it is alone, and name it. They do the same for a key that gets `retry` because the parties cannot tell whether it exists, which a model tester then found. A thaw still ends nothing unless it can read every target.
 
 **Cost.** About 20 more calls for an unknown key. A list of nothing else takes the whole timeout to fail.
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -48,6 +50,7 @@ var bitcoinCases = []callCase{
 	{"no key is derived on a curve that was not named", nil, caller.derives},
 	{"the wrong curve is named", nil, caller.hasTheWrongCurve},
 	{"one job that gets retry stops no other", restartAllButOne, caller.meetsAStuckJob},
+	{"a doubtful key stops no other's freeze", nil, caller.listsADoubtfulKey},
 }
 
 func TestEveryClientDoesWhatItWasAskedAndAllOfIt(t *testing.T) {
@@ -365,5 +368,14 @@ func (c caller) meetsAStuckJob() {
 		if c.wantSigned(jobs[1:], outcomes[1:]); !strings.HasPrefix(outcomes[0], "retry: ") {
 			c.Errorf("the job with an unknown key got %s", outcomes[0])
 		}
+	}
+}
+
+func (c caller) listsADoubtfulKey() {
+	target := item{Key: c.cluster.Keys[0].ID, Path: fmt.Sprint("8/", crc32.ChecksumIEEE([]byte(c.name))>>1)}
+	doubtful, _ := client.Secp256k1.Derive(target.Key, "1042")
+	q := c.question("freeze", target, item{Key: doubtful})
+	if q.Timeout = 9 * time.Second; c.want("^retry: .*"+service.LacksKey, q) != nil {
+		c.wantStopped([]item{target})
 	}
 }

@@ -235,7 +235,9 @@ func (d *Desk) refusal(p *poll) *service.Refusal {
 		}
 		if code, final := finalCodes[m.Verdict]; final && p.alike(m.Verdict) >= d.epoch.Threshold {
 			if code == service.UnknownKey && d.DoubtKeys != nil && d.DoubtKeys() != nil {
-				return d.DoubtKeys()
+				doubt := *d.DoubtKeys()
+				doubt.Message = "this cell " + service.LacksKey + "s that the call names, but " + doubt.Message
+				return &doubt
 			}
 			return &service.Refusal{Code: code, Message: strings.ToValidUTF8(m.Detail, "")}
 		}

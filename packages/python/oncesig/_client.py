@@ -36,6 +36,8 @@ _BATCH_JOBS = 1024
 _BATCH_BYTES = 500_000
 _KEYS_IN_CALL = 1000
 _TARGETS_IN_CALL = 500
+# A cell that is still copying may doubt every key.
+_MOST_HALVES = 200
 # A gateway waits so many seconds for slow parties' word on freezes, and on new keys.
 _FREEZE_TIME, _CREATE_TIME = 9, 60
 # Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a
@@ -470,18 +472,23 @@ def _fields(target: Target, **mark: str) -> _Fields:
 def _each_batch(span: Span, batches: list[list[Target]], send: Callable[[Span, list[Target]], None]) -> None:
     """Raises the first error once every batch has had its turn. A freeze or a thaw asks twice about each."""
     span.allow(2 * len(batches), _FREEZE_TIME)
-    batches, unknown = batches[:], list[OncesigError]()
+    batches, unknown, most = batches[:], list[OncesigError](), len(batches) + _MOST_HALVES
 
     def send_or_halve(some: list[Target]) -> None:
+        if mixed := any(target.key != some[0].key for target in some):
+            span.sweep = 1 if span.sweep is None else span.sweep  # so that a doubtful key leaves time for the others
         try:
             send(span, some)
+            return
         except UnknownKey as error:
-            # The refusal does not say which key, so the others are found by halving.
-            if any(target.key != some[0].key for target in some):
-                batches.extend(_split(some, (len(some) + 1) // 2))
-                unknown.append(error)
-            else:
-                unknown.insert(0, failure(error.code, f"{error.message}: {some[0].key}", error.field))
+            named = error if mixed else failure(error.code, f"{error.message}: {some[0].key}", error.field)
+            unknown.insert(len(unknown) if mixed else 0, named)
+        except Retry as error:
+            if not mixed or "does not have key" not in error.message or len(batches) >= most:
+                raise
+        # The refusal does not say which key, so the others are found by halving.
+        if mixed:
+            batches.extend(_split(some, (len(some) + 1) // 2))
 
     errors = in_turns(span, batches, send_or_halve)
     for error in [*unknown, *errors.values()]:

@@ -94,6 +94,8 @@ const batchJobs = 1024;
 const batchBytes = 500_000;
 const keysInCall = 1000;
 const targetsInCall = 500;
+// A cell that is still copying may doubt every key.
+const mostHalves = 200;
 // A gateway waits so many milliseconds for slow parties' word on freezes, and on new keys.
 const [freezeTime, createTime] = [9000, 60_000];
 // Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a try that is slow to fail.
@@ -344,13 +346,18 @@ function split<Item>(items: Item[], size: number): Item[][] {
 async function eachBatch(span: Span, all: Target[][], send: (some: Target[]) => Promise<unknown>) {
   span.allow(2 * all.length, freezeTime);
   const [left, unknown] = [new Set(all), [] as OncesigError[]];
-  const sendOrHalve = (some: Target[]) => send(some).catch((error: unknown) => {
-    if (!(error instanceof UnknownKey)) throw error;
-    if (some.every(({ key }) => key === some[0].key)) return unknown.unshift(failure(error.code, `${error.message.slice(error.code.length + 2)}: ${some[0].key}`, error.field));
-    // The refusal does not say which key, so the others are found by halving.
-    for (const half of split(some, Math.ceil(some.length / 2))) left.add(half);
-    return unknown.push(error);
-  });
+  let halves = 0;
+  const sendOrHalve = (some: Target[]) => {
+    const mixed = some.some(({ key }) => key !== some[0].key);
+    if (mixed) span.sweep ??= 1; // so that a doubtful key leaves time for the others
+    return send(some).catch((error: unknown) => {
+      if (error instanceof UnknownKey && mixed) unknown.push(error);
+      else if (error instanceof UnknownKey) unknown.unshift(failure(error.code, `${error.message.slice(error.code.length + 2)}: ${some[0].key}`, error.field));
+      else if (!(mixed && error instanceof Retry && error.message.includes("does not have key") && (halves += 2) <= mostHalves)) throw error;
+      // The refusal does not say which key, so the others are found by halving.
+      if (mixed) for (const half of split(some, Math.ceil(some.length / 2))) left.add(half);
+    });
+  };
   const errors = await inTurns(span, left, sendOrHalve);
   for (const error of [...unknown, ...errors.values()]) throw error;
 }
