@@ -221,7 +221,9 @@ func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindK
 	for i, key := range r.Readable {
 		one := k.readable(gate, client, key, l)
 		a.Each[len(r.Names)+i] = one.Verdict
-		copy(a.Keys[len(r.Names)+i:], one.Keys)
+		if copy(a.Keys[len(r.Names)+i:], one.Keys) > 0 && gate.Supervised(client, one.Keys[0].Group) {
+			a.Supervised = append(a.Supervised, uint16(len(r.Names)+i))
+		}
 	}
 	return a
 }

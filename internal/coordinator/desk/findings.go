@@ -33,6 +33,7 @@ func (d *Desk) FindAll(r service.FindKeys, a service.Approval, done func([]servi
 		undecided := p.explain(refuse(service.Retry, "the parties cannot tell yet, or do not agree, which key that is"))
 		for i := range found {
 			found[i] = cmp.Or(d.tally(answers, r, i), service.Finding{Refusal: undecided})
+			found[i].Supervised = slices.ContainsFunc(answers, func(a *wire.KeyAnswer) bool { return slices.Contains(a.Supervised, uint16(i)) })
 		}
 		done(found, nil)
 	})

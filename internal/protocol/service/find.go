@@ -32,6 +32,8 @@ type Finding struct {
 	Refusal *Refusal
 	// Unsignable is for a readable key that is frozen (rule 36), or of whose freezes too few parties are sure.
 	Unsignable *Refusal
+	// Supervised is for a readable key for which any party says that a policy names an approver (rule 28).
+	Supervised bool
 }
 
 // ToSign is the refusal for a request to sign with a readable key, or nil. It leaves an approver out,

@@ -138,7 +138,10 @@ type KeyAnswer struct {
 	Verdict KeyVerdict
 	Keys    []KeyEntry
 	// Each is the verdict for each name of a QueryFindAll. Keys then has an entry for each, which is empty if it has no key.
-	Each    []KeyVerdict
+	Each []KeyVerdict
+	// Supervised is the places in Keys, of those that were asked for by ID, for which a policy names an approver.
+	Supervised []uint16
+
 	More    bool           // the listing goes on
 	Shares  []curve.Eighth // verification shares, by party
 	Voucher []byte         // the party's signature; empty if one of the keys is not as described
@@ -162,6 +165,7 @@ func (m *KeyAnswer) Fields(c *codec.Codec) {
 		c.Bool(&e.Frozen)
 	})
 	codec.List(c, &m.Each, MaxKeyPage, func(v *KeyVerdict, c *codec.Codec) { codec.Uint(c, v) })
+	codec.List(c, &m.Supervised, MaxKeyPage, func(place *uint16, c *codec.Codec) { codec.Uint(c, place) })
 	c.Bool(&m.More)
 	codec.List(c, &m.Shares, ident.MaxParties, func(p *curve.Eighth, c *codec.Codec) { c.Fixed(p[:]) })
 	c.Bytes(&m.Voucher, len(dkg.Endorsement{}))

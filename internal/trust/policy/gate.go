@@ -176,6 +176,11 @@ func (g *Gate) MaySign(client ident.Client, key, child ident.Key, group string, 
 	return Allowed
 }
 
+// Supervised reports whether any policy that the party holds names an approver for the client and group.
+func (g *Gate) Supervised(client ident.Client, group string) bool {
+	return g.standing(client, group).supervised
+}
+
 // judge also returns the operators who are against a request that it allows.
 func (g *Gate) judge(st *standing, key, child ident.Key, via []curve.Encoded) (against ident.PartySet, _ Cause) {
 	if !st.listed {
