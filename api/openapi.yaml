@@ -939,6 +939,13 @@ components:
           items:
             $ref: '#/components/schemas/SigningKey'
           type: array
+        mark:
+          format: byte
+          type: string
+        store:
+          description: 'For the Go SDK''s sqlstore: the 32 bytes that name its table, and a mark for the parties to witness, if it has one.'
+          format: byte
+          type: string
         tags:
           description: Omit it with a bearer token.
           format: byte
@@ -947,6 +954,10 @@ components:
     MaySignResponse:
       description: A verdict on each key, in the same order.
       properties:
+        marks:
+          description: For a request with a store, the marks that the parties hold of it.
+          format: byte
+          type: string
         verdicts:
           items:
             $ref: '#/components/schemas/SigningVerdict'

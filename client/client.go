@@ -25,6 +25,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/caller"
+	"keelway.example/oncesig/internal/caller/job/durable"
 	"keelway.example/oncesig/internal/caller/job/rights"
 	"keelway.example/oncesig/internal/caller/line"
 )
@@ -91,6 +92,7 @@ type Client struct {
 	dones   sync.Pool // of channels, for calls
 	jobs    jobRoute
 	rights  *rights.Asker
+	witness durable.Parties
 
 	mu        sync.Mutex // taken by lock
 	machine   *caller.Machine
@@ -134,6 +136,7 @@ func newClient(cfg Config, dial line.Dialer, redials spacer) (*Client, error) {
 	c.cfg.access.Dial = dial
 	c.redials = redials
 	c.rights = rights.NewAsker(c.askRights, readTry)
+	c.witness.Show = c.showMark
 	c.machine = caller.New(caller.Config{
 		Links: len(cfg.Coordinators), Failover: cfg.Failover, ColdStandbys: cfg.ColdStandbys, Seed: mathrand.Uint64(),
 	}, (*driver)(c), 0)

@@ -130,7 +130,7 @@ func (w *worker) makeFirstID(ctx context.Context) error {
 
 func (w *worker) swap(ctx context.Context) error {
 	was, next := w.Write()
-	state, err := w.store.Swap(ctx, w.job.ID, RequestID(was), JobState{Digest: next.Digest, RequestID: RequestID(next.ID), Signature: next.End})
+	state, err := w.store.Swap(w.client.witness.Into(ctx), w.job.ID, RequestID(was), JobState{Digest: next.Digest, RequestID: RequestID(next.ID), Signature: next.End})
 	if err != nil {
 		return fmt.Errorf("storing job %q: %w", w.job.ID, err)
 	}

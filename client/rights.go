@@ -9,8 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/caller/line"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/mark"
 )
 
 // maySign returns nil once the parties have said that they would let this client sign with a key now. ctx has a deadline.
@@ -46,10 +48,7 @@ func (c *Client) askRights(ctx context.Context, r service.FindKeys) ([]service.F
 		request.Keys = append(request.Keys, signer)
 	}
 	reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.MaySignResponse, error) {
-		var cover line.Covering
-		request.Tags, cover = c.cfg.Identity.inner().Approve(r.Digest)
-		request.EarlierTags = c.cfg.Identity.inner().ApproveEarlier(r.Digest)
-		reply, err := api.MaySign(ctx, request, cover)
+		reply, err := api.MaySign(ctx, request, c.tagQuestion(request, r))
 		if err == nil && !slices.EqualFunc(reply.Verdicts, request.Keys, func(v *pb.SigningVerdict, key *pb.SigningKey) bool { return proto.Equal(v.Key, key) }) {
 			return nil, line.ErrOtherKeys
 		}
@@ -65,4 +64,30 @@ func (c *Client) askRights(ctx context.Context, r service.FindKeys) ([]service.F
 		}
 	}
 	return found, nil
+}
+
+func (c *Client) tagQuestion(request *pb.MaySignRequest, r service.FindKeys) (cover line.Covering) {
+	request.Tags, cover = c.cfg.Identity.inner().Approve(r.Digest)
+	request.EarlierTags = c.cfg.Identity.inner().ApproveEarlier(r.Digest)
+	return cover
+}
+
+// showMark is durable.Parties.Show.
+func (c *Client) showMark(ctx context.Context, store mark.Store, own *mark.Signed) (heard mark.Heard, _ error) {
+	request := &pb.MaySignRequest{Store: store[:]}
+	if own != nil {
+		request.Mark = codec.Append(nil, own.Fields)
+	}
+	reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.MaySignResponse, error) {
+		reply, err := api.MaySign(ctx, request, c.tagQuestion(request, service.FindKeys{AsUser: true}))
+		if err == nil && reply.Marks == nil {
+			return nil, errors.New("this coordinator is too old to have the job store witnessed")
+		}
+		return reply, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = codec.Decode(reply.Marks, heard.Fields)
+	return heard, err
 }

@@ -6,7 +6,8 @@
 // commit, and sees for itself that the synchronous standbys have each one. It cannot tell
 // whether a promoted one was still synchronous. So after any promotion or a restored dump, it refuses jobs
 // until you call [Store.AcceptLoss]. The rows whose job is over 100 bytes long are for that, so neither change nor delete them.
-// The parties do not witness it, as they do a gateway's store, so it misses a snapshot that is restored in place.
+// It does the same after a snapshot is restored in place, since the parties witness each job's end before it is given.
+// That adds one such row for each process.
 // On a server with no data_checksums, it keeps each job's name in oncesig_jobs_twins too, so that damage hides none.
 //
 // A job whose ID is not ASCII needs a database and connections in UTF8, or a database in SQL_ASCII. A
@@ -15,8 +16,7 @@
 //
 // The table keeps a job's old IDs in earlier_request_ids, for auditors. An entry with ! in place of
 // its dot records that this ID was given up. One whose name is blank was never sent: it held the job's
-// place while no coordinator could give a stamp. CancelJob gives a finished job's outcome from the store,
-// even then.
+// place while no coordinator could give a stamp.
 package sqlstore
 
 import (
@@ -120,34 +120,43 @@ type Store struct{ db *sql.DB }
 func New(db *sql.DB) *Store { return &Store{db} }
 
 // Swap implements client.JobStore. It brings the table of an earlier release up to date, if it may.
+// A store that wraps this one must pass its context on, since that leads to the parties.
 func (s *Store) Swap(ctx context.Context, job string, was client.RequestID, next client.JobState) (client.JobState, error) {
 	state, err := s.swap(ctx, job, was, next)
+	if errors.Is(err, errUnguarded) || sqlState(err) == undefinedColumn {
+		if err := s.exec(ctx, durable.Begin+Schema+"; COMMIT"); err != nil {
+			return state, fmt.Errorf("oncesig_jobs is of an earlier release; have its owner run sqlstore.Schema: %w", err)
+		}
+		state, err = s.swap(ctx, job, was, next)
+	}
+	if parties := durable.PartiesOf(ctx); err == nil && len(state.Signature) > 0 && parties != nil {
+		if err = s.writerFor(parties).settle(ctx, ending{job, state.Signature}); err != nil {
+			state = client.JobState{}
+		}
+	}
+	if sqlState(err) == lostState {
+		err = errors.Join(err, s.exec(ctx, remember))
+	}
+	return state, err
+}
+
+func sqlState(err error) string {
 	var coded interface{ SQLState() string }
-	if errors.As(err, &coded) && coded.SQLState() == lostState {
-		_, failed := inSession(ctx, s.db, func(ctx context.Context, conn *sql.Conn) (sql.Result, error) {
-			return conn.ExecContext(ctx, remember)
-		})
-		return state, errors.Join(err, failed)
+	if errors.As(err, &coded) {
+		return coded.SQLState()
 	}
-	if !errors.Is(err, errUnguarded) && (coded == nil || coded.SQLState() != undefinedColumn) {
-		return state, err
-	}
-	migrate := func(ctx context.Context, conn *sql.Conn) (sql.Result, error) {
-		return conn.ExecContext(ctx, durable.Begin+Schema+"; COMMIT")
-	}
-	if _, err := inSession(ctx, s.db, migrate); err != nil {
-		return state, fmt.Errorf("oncesig_jobs is of an earlier release; have its owner run sqlstore.Schema: %w", err)
-	}
-	return s.swap(ctx, job, was, next)
+	return ""
+}
+
+func (s *Store) exec(ctx context.Context, message string) error {
+	_, err := inSession(ctx, s.db, func(ctx context.Context, conn *sql.Conn) (sql.Result, error) { return conn.ExecContext(ctx, message) })
+	return err
 }
 
 // AcceptLoss has a store go on after a failover or a restore. A job that it has lost will be signed again if it is sent again.
 func (s *Store) AcceptLoss(ctx context.Context) error {
-	_, err := inSession(ctx, s.db, func(ctx context.Context, conn *sql.Conn) (sql.Result, error) {
-		return conn.ExecContext(ctx, durable.Begin+`UPDATE oncesig_jobs SET request_id =
+	return s.exec(ctx, durable.Begin+`UPDATE oncesig_jobs SET digest = `+nextBirth+`, request_id =
 	CASE job WHEN (SELECT max(job) FROM oncesig_jobs WHERE `+isMark+`) THEN '' ELSE 'replaced' END WHERE `+isMark+`;`+guard+commit)
-	})
-	return err
 }
 
 // swap sends its own BEGIN and COMMIT. A sql.Tx whose context ends would roll back
@@ -164,9 +173,6 @@ func (s *Store) swap(ctx context.Context, job string, was client.RequestID, next
 		if rows, _ := result.RowsAffected(); rows == asOffered {
 			return next, nil
 		}
-		if _, err = conn.ExecContext(ctx, beginReading); err != nil {
-			return state, err
-		}
 		if state, err = readIn(ctx, conn, job); err != nil {
 			return state, err
 		}
@@ -175,20 +181,28 @@ func (s *Store) swap(ctx context.Context, job string, was client.RequestID, next
 	})
 }
 
-// readIn prepares, runs and closes its statement within the transaction. A driver that is left
-// to itself keeps the statement for the next, which a pooler may give to another server.
-func readIn(ctx context.Context, conn *sql.Conn, job string) (state client.JobState, err error) {
-	statement, err := conn.PrepareContext(ctx, read)
+// scanIn begins a transaction, and prepares, runs and closes its statement within that. A driver that
+// is left to itself keeps the statement for the next, which a pooler may give to another server.
+func scanIn(ctx context.Context, conn *sql.Conn, query string, args []any, columns ...any) (err error) {
+	if _, err = conn.ExecContext(ctx, beginReading); err != nil {
+		return err
+	}
+	statement, err := conn.PrepareContext(ctx, query)
 	if err != nil {
-		return state, err
+		return err
 	}
 	defer func() { err = errors.Join(err, statement.Close()) }()
-	var digest []byte
-	var fsync, logged, checked bool
-	err = statement.QueryRowContext(ctx, job).Scan(&digest, &state.RequestID, &state.Signature, &fsync, &logged, &checked)
+	err = statement.QueryRowContext(ctx, args...).Scan(columns...)
 	if err == nil { // which unlocks the table, since the server runs no timer while lib/pq closes a statement
 		_, err = conn.ExecContext(ctx, "ROLLBACK TO reading")
 	}
+	return err
+}
+
+func readIn(ctx context.Context, conn *sql.Conn, job string) (state client.JobState, err error) {
+	var digest []byte
+	var fsync, logged, checked bool
+	err = scanIn(ctx, conn, read, []any{job}, &digest, &state.RequestID, &state.Signature, &fsync, &logged, &checked)
 	switch {
 	case errors.Is(err, sql.ErrNoRows):
 		err = errors.New("a job whose ID is not ASCII needs a database and a connection in UTF8, or another driver could sign it again")

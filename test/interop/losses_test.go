@@ -1,7 +1,6 @@
 package interop_test
 
 import (
-	"bytes"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -11,10 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/client/sqlstore"
 	"keelway.example/oncesig/internal/node/jobs/store"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/mark"
 )
@@ -87,32 +84,6 @@ func TestADatabaseThatMayHaveLostJobsWaitsForItsOwner(t *testing.T) {
 			d.must(d.startSwap(t.Context(), db, "later")())
 		})
 	}
-}
-
-func TestSignJobSignsNoJobAgainAfterASnapshotIsRestoredInPlace(t *testing.T) {
-	t.Parallel()
-	cluster, d := testcluster.Start(t, testcluster.Options{}), startPostgres(t)
-	c, job := cluster.Client(), client.Job{ID: "payout", Key: cluster.Keys[0].ID, Message: []byte("pay 5")}
-	sign := func() (signature []byte, err error) {
-		jobs := sqlstore.New(d.open("postgres", postgresPort))
-		cluster.Await(func() error {
-			if signature, err = c.SignJob(t.Context(), jobs, job); strings.Contains(fmt.Sprint(err), "AcceptLoss") {
-				return nil
-			}
-			return err
-		})
-		return signature, err
-	}
-	d.open("postgres", postgresPort)
-	d.copyFiles()
-	first, err := sign()
-	d.must(err)
-	d.takeOver()
-	var fault error
-	if second, err := sign(); err == nil && !bytes.Equal(first, second) {
-		fault = errors.New("the job got a second signature")
-	}
-	known.Bug(t, "sqlstore-restored-in-place-signs-again", fault)
 }
 
 func TestOnlyAServerThatRecoversAtANewAddressIsDoubtedBySQLStore(t *testing.T) {

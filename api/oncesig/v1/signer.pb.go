@@ -2866,7 +2866,10 @@ type MaySignRequest struct {
 	// Omit it with a bearer token.
 	Tags []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
 	// The same for each earlier epoch that is not retired, since one may still be signing in its successor's place.
-	EarlierTags   [][]byte `protobuf:"bytes,3,rep,name=earlier_tags,json=earlierTags,proto3" json:"earlier_tags,omitempty"`
+	EarlierTags [][]byte `protobuf:"bytes,3,rep,name=earlier_tags,json=earlierTags,proto3" json:"earlier_tags,omitempty"`
+	// For the Go SDK's sqlstore: the 32 bytes that name its table, and a mark for the parties to witness, if it has one.
+	Store         []byte `protobuf:"bytes,4,opt,name=store,proto3" json:"store,omitempty"`
+	Mark          []byte `protobuf:"bytes,5,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2922,10 +2925,26 @@ func (x *MaySignRequest) GetEarlierTags() [][]byte {
 	return nil
 }
 
+func (x *MaySignRequest) GetStore() []byte {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+func (x *MaySignRequest) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 // A verdict on each key, in the same order.
 type MaySignResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Verdicts      []*SigningVerdict      `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Verdicts []*SigningVerdict      `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// For a request with a store, the marks that the parties hold of it.
+	Marks         []byte `protobuf:"bytes,2,opt,name=marks,proto3,oneof" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2963,6 +2982,13 @@ func (*MaySignResponse) Descriptor() ([]byte, []int) {
 func (x *MaySignResponse) GetVerdicts() []*SigningVerdict {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *MaySignResponse) GetMarks() []byte {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -4109,13 +4135,17 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"SigningKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\x04path\x18\x02 \x01(\tH\x00R\x04path\x88\x01\x01B\a\n" +
-	"\x05_path\"s\n" +
+	"\x05_path\"\x9d\x01\n" +
 	"\x0eMaySignRequest\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.oncesig.v1.SigningKeyR\x04keys\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12!\n" +
-	"\fearlier_tags\x18\x03 \x03(\fR\vearlierTags\"I\n" +
+	"\fearlier_tags\x18\x03 \x03(\fR\vearlierTags\x12\x14\n" +
+	"\x05store\x18\x04 \x01(\fR\x05store\x12\x12\n" +
+	"\x04mark\x18\x05 \x01(\fR\x04mark\"n\n" +
 	"\x0fMaySignResponse\x126\n" +
-	"\bverdicts\x18\x01 \x03(\v2\x1a.oncesig.v1.SigningVerdictR\bverdicts\"i\n" +
+	"\bverdicts\x18\x01 \x03(\v2\x1a.oncesig.v1.SigningVerdictR\bverdicts\x12\x19\n" +
+	"\x05marks\x18\x02 \x01(\fH\x00R\x05marks\x88\x01\x01B\b\n" +
+	"\x06_marks\"i\n" +
 	"\x0eSigningVerdict\x12(\n" +
 	"\x03key\x18\x01 \x01(\v2\x16.oncesig.v1.SigningKeyR\x03key\x12-\n" +
 	"\arefusal\x18\x02 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\"\x89\x01\n" +
@@ -4374,6 +4404,7 @@ func file_oncesig_v1_signer_proto_init() {
 	file_oncesig_v1_signer_proto_msgTypes[29].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[30].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[33].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[35].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[37].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[38].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[41].OneofWrappers = []any{}

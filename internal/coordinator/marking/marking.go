@@ -42,6 +42,8 @@ type Desk struct {
 // Gateway is a store's key, and the ear of the one who shows its marks.
 type Gateway struct {
 	*mark.Key
+	// Relayed names a client's store, whose Key is nil. Each of its polls hears whole lists.
+	Relayed mark.Store
 	// Hear takes some marks of a party's list, whose tags it must check. It is called in a step.
 	Hear func([]mark.Tagged)
 }
@@ -81,6 +83,10 @@ func (d *Desk) Show(g *Gateway, marks []mark.Signed, done func(*service.Refusal)
 	ticket, p := host.NewTicket(d.host), &poll{awaited: d.parties(), began: d.host.Now(), gateway: g, done: done}
 	d.polls[ticket] = p
 	for _, peer := range p.awaited {
+		if g.Key == nil {
+			d.host.Send(peer, &wire.ShowMarks{Ticket: ticket, Store: g.Relayed, Marks: marks})
+			continue
+		}
 		r := d.readings[peer]
 		if r == nil || r.gateway != g {
 			r = &reading{gateway: g, password: g.Password(peer)}

@@ -3,7 +3,9 @@ package router
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/marking"
@@ -57,6 +59,22 @@ func (e *Epochs) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark
 		return refusal
 	}
 	return nil
+}
+
+// Relay implements service.Poller.
+func (e *Epochs) Relay(ctx context.Context, store mark.Store, marks []mark.Signed) ([]mark.Tagged, error) {
+	var mu sync.Mutex
+	heard := map[mark.Tagged]bool{}
+	err := e.ShowMarks(ctx, &marking.Gateway{Relayed: store, Hear: func(list []mark.Tagged) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, m := range list {
+			heard[m] = true
+		}
+	}}, marks)
+	mu.Lock()
+	defer mu.Unlock()
+	return slices.Collect(maps.Keys(heard)), err
 }
 
 // carryMarks takes an earlier epoch's marks to the newest, so that they outlast a succession during which their gateways are stopped. It is called in a step.

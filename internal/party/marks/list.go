@@ -50,7 +50,8 @@ func (es entries) without(e *entry) entries {
 	return slices.Delete(es, i, i+1)
 }
 
-// list is the marks of all stores. It drops one only for another that implies it, or in [list.catchUp].
+// list is the marks of all stores. It drops a gateway's only for another that implies it, or in [list.catchUp].
+// Clients' marks share the account of no coordinator. Its oldest gives way, so that no client can stop another's jobs.
 type list struct {
 	order    entries
 	stores   map[mark.Store]entries
@@ -77,10 +78,19 @@ func (l *list) add(e entry) bool {
 	}
 	replaces := false
 	for _, m := range append([]mark.Mark{e.Mark}, e.Found...) {
-		if old := l.byWriter[writerKey{e.Store, m.Writer}]; old != nil && m.Reaches(old.Mark) {
+		if old := l.byWriter[writerKey{e.Store, m.Writer}]; old != nil && m.Reaches(old.Mark) && m.Writer.OfClient() == e.Writer.OfClient() {
 			l.remove(old)
 			e.Account, e.hearsay, replaces = old.Account, old.hearsay, true
 		}
+	}
+	if e.Writer.OfClient() {
+		if l.charged[account{}] >= quota && e.hearsay { // or full parties would pass their oldest round for ever
+			return true
+		}
+		if l.charged[account{}] >= quota {
+			l.remove(l.order[slices.IndexFunc(l.order, func(old *entry) bool { return old.account() == account{} })])
+		}
+		e.Account, e.hearsay = wire.MarkAccount{}, false
 	}
 	if !replaces && (len(l.stores[e.Store]) >= wire.MaxStoreMarks || l.charged[e.account()] >= quota || e.hearsay && l.hearsay >= hearsayQuota) {
 		return false
@@ -112,7 +122,9 @@ func (l *list) catchUp(e entry) bool {
 
 func (l *list) remove(e *entry) {
 	delete(l.byWriter, writerKey{e.Store, e.Writer})
-	l.order, l.stores[e.Store] = l.order.without(e), l.stores[e.Store].without(e)
+	if l.order, l.stores[e.Store] = l.order.without(e), l.stores[e.Store].without(e); len(l.stores[e.Store]) == 0 {
+		delete(l.stores, e.Store)
+	}
 	l.charge(e, -1)
 }
 

@@ -153,12 +153,14 @@ func (k *Keeper) Receive(from ident.Peer, message wire.Message) bool {
 
 func (k *Keeper) show(l *link, m *wire.ShowMarks) {
 	switch {
-	case l.IsParty() || l.checks >= maxChecks || !k.Serving():
+	case l.IsParty() || !k.Serving():
 		k.refuse(l, m)
-	case l.opened == nil || *l.opened != m.Store:
-		k.open(l, m)
-	default:
+	case l.opened != nil && *l.opened == m.Store:
 		k.keep(l, m)
+	case l.checks >= maxChecks:
+		k.refuse(l, m)
+	default:
+		k.open(l, m)
 	}
 }
 
@@ -166,20 +168,29 @@ func (k *Keeper) refuse(l *link, m *wire.ShowMarks) {
 	k.Host.Send(l.Peer, &wire.MarksKept{Ticket: m.Ticket, Keeping: wire.MarksRefused})
 }
 
+// open checks a gateway's password. A client keeps its store's key from the coordinator, so its marks come with none.
 func (k *Keeper) open(l *link, m *wire.ShowMarks) {
-	opens := false
+	opens, relayed := false, m.Password == mark.Password{}
 	l.checks++
-	k.Host.Work(host.Brief, func() { opens = m.Store.Opens(k.Self, &m.Password) }, func() {
+	k.Host.Work(host.Brief, func() {
+		if relayed {
+			opens = !slices.ContainsFunc(m.Marks, func(s mark.Signed) bool { return !s.Writer.OfClient() || !m.Store.Made(&s) })
+		} else {
+			opens = m.Store.Opens(k.Self, &m.Password)
+		}
+	}, func() {
 		if l.checks--; !opens {
 			k.refuse(l, m)
 			return
 		}
-		l.opened = new(m.Store)
-		k.show(l, m)
+		if !relayed {
+			l.opened = new(m.Store)
+		}
+		k.keep(l, m)
 	})
 }
 
-// keep believes marks from one who could sign any.
+// keep believes marks that have been checked, or are from one who could sign any.
 func (k *Keeper) keep(l *link, m *wire.ShowMarks) {
 	k.wake()
 	kept := true
@@ -317,7 +328,7 @@ func (k *Keeper) copy(l *link, m *wire.MarkCopy) {
 	}, func() {
 		l.checks--
 		for _, e := range news {
-			if !k.list.catchUp(e) {
+			if !k.list.catchUp(e) && !e.Writer.OfClient() { // or a client could stop other stores, and a handover
 				l.dropped |= setOf(e.Store)
 			}
 		}

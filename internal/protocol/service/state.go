@@ -5,6 +5,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/mark"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -26,4 +27,6 @@ type SignedState struct {
 // Poller puts a challenge to the parties of an epoch, in every cell.
 type Poller interface {
 	Poll(ctx context.Context, epoch ident.ClusterID, fresh policy.Challenge) (SignedState, error)
+	// Relay has the parties witness the marks of a client's own job store, and returns those that they hold of it, unchecked (rule 40).
+	Relay(ctx context.Context, store mark.Store, marks []mark.Signed) ([]mark.Tagged, error)
 }

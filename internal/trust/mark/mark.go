@@ -22,6 +22,12 @@ type Run [15]byte
 // Run is the writer's.
 func (w Writer) Run() Run { return Run(w[:]) }
 
+// ClientSlot is the slot of a writer in a client's own program, which no gateway has.
+const ClientSlot = 0xff
+
+// OfClient reports whether the writer is such a one. Any client can make up stores, so the parties keep these marks apart.
+func (w Writer) OfClient() bool { return w[len(Run{})] == ClientSlot }
+
 // Mark is one try of a transaction. A writer's numbers rise, and none is tried twice.
 type Mark struct {
 	Writer Writer
@@ -53,6 +59,12 @@ func (t *Tagged) Fields(c *codec.Codec) {
 	t.fields(c)
 	c.Fixed(t.Tag[:])
 }
+
+// Heard is what all the parties of every cell have said of one store.
+type Heard []Tagged
+
+// Fields codes the list.
+func (h *Heard) Fields(c *codec.Codec) { codec.List(c, (*[]Tagged)(h), 1<<16, (*Tagged).Fields) }
 
 // Signed is that word as the parties keep it, and pass it on.
 type Signed struct {

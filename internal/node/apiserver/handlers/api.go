@@ -14,6 +14,8 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"golang.org/x/sync/semaphore"
+
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -49,6 +51,7 @@ type API struct {
 	signer     service.Signer
 	keys       service.Keys
 	poller     service.Poller
+	relays     *semaphore.Weighted
 	freezer    service.Freezer
 	jobStore   jobs.Store
 	jobRoom    jobRoom
@@ -90,6 +93,7 @@ func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
 	a.binding = cfg.Manifest.Binding
 	a.jobStore = cfg.Jobs
 	a.freezer = cfg.Freezer
+	a.relays = semaphore.NewWeighted(relaysAtOnce)
 	a.refusals.log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	a.timer.log, a.timer.latency = a.refusals.log, cmp.Or(cfg.Latency, new(metrics.Latency))
 	a.identity = &pb.Coordinator{

@@ -1,0 +1,181 @@
+package sqlstore
+
+import (
+	"context"
+	"crypto/rand"
+	"database/sql"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/base/gather"
+	"keelway.example/oncesig/internal/caller/job/durable"
+	"keelway.example/oncesig/internal/trust/mark"
+)
+
+// The parties witness the table by rule 40. Each process is a writer, whose row's digest is the number of its latest mark.
+// All its marks have the time of its birth. The digest of the table's own mark, in descent.go, is when a loss was
+// last accepted. That excuses the writers born before, and ends them. These numbers are 8 bytes, so they compare as bytes.
+const (
+	// identity is the same in every copy of the server's files. It and nextBirth are expressions on the table's own mark.
+	identity  = `concat_ws(' ', (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), job)`
+	nextBirth = `int8send(greatest((extract(epoch FROM clock_timestamp()) * 1e6)::bigint, ('x' || encode(digest, 'hex'))::bit(64)::bigint + 1))`
+	readBirth = `SELECT ` + identity + `, ` + nextBirth + ` FROM oncesig_jobs WHERE ` + isMark
+
+	// lacks is a condition on that row too: the table lacks one of some marks.
+	lacks = `EXISTS (SELECT FROM (VALUES ('', ''::bytea, ''::bytea)%s) AS m (writer, number, born) WHERE m.born > oncesig_jobs.digest
+	AND NOT EXISTS (SELECT FROM oncesig_jobs AS w WHERE w.job = m.writer AND w.digest >= m.number))`
+
+	// storeMark fails with outdated unless the table has some jobs' ends, and is all that the writer knew it to be.
+	storeMark = durable.Begin + `DO $$ BEGIN
+	IF NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + ` AND ` + identity + ` = %[1]s AND digest < %[2]s AND NOT %[3]s)
+	OR EXISTS (SELECT FROM (VALUES %[4]s) AS e (job, signature) WHERE NOT EXISTS (SELECT FROM oncesig_jobs AS j WHERE j.job = e.job AND j.signature = e.signature)) THEN
+		RAISE USING ERRCODE = '` + outdated + `', MESSAGE = 'oncesig_jobs has just lost or deleted rows; send the job again';
+	END IF;
+END $$;
+INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES (%[5]s, %[6]s, '', '') ON CONFLICT (job) DO UPDATE SET digest = excluded.digest;`
+	outdated = "OS002"
+
+	// spoil has guard refuse every worker, even one of an earlier release.
+	spoil = durable.Begin + `UPDATE oncesig_jobs SET request_id = 'lost' WHERE ` + isMark + ` AND %s; COMMIT;` + durable.Begin + `%s COMMIT`
+)
+
+// roundLimit is a little more than standbys are waited for.
+const roundLimit = 6 * time.Second
+
+// ending is how a job ended, as one copy of the table had it.
+type ending struct {
+	job string
+	end []byte
+}
+
+// writer has the jobs of one client and database witnessed, in rounds that many share.
+type writer struct {
+	*Store
+	parties *durable.Parties
+	rounds  gather.Queue[ending, struct{}]
+
+	// The rest belongs to the round. A writer with no identity is yet to be born.
+	identity string
+	key      *mark.Key
+	own      mark.Mark
+	known    map[mark.Writer]mark.Mark // the parties' last word, which the table has been seen to have
+}
+
+func (s *Store) writerFor(parties *durable.Parties) *writer {
+	w, found := parties.Writers.Load(s.db)
+	if !found {
+		made := &writer{Store: s, parties: parties}
+		made.rounds = gather.Queue[ending, struct{}]{Serve: made.serve, Rounds: 1, Batch: 1024, Backlog: 1 << 20, Stall: 2 * roundLimit}
+		w, _ = parties.Writers.LoadOrStore(s.db, made)
+	}
+	return w.(*writer)
+}
+
+// settle returns nil once no copy of the table can give the job another end.
+func (w *writer) settle(ctx context.Context, e ending) error {
+	_, err := w.rounds.Do(ctx, "", []ending{e})
+	if err != nil && ctx.Err() != nil {
+		return errors.Join(&client.Refusal{Code: client.ErrRetry, Message: "the parties have not yet witnessed the job's end"}, err)
+	}
+	return err
+}
+
+func (w *writer) serve(endings []ending) ([]struct{}, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), roundLimit)
+	defer cancel()
+	err := w.round(ctx, endings)
+	if sqlState(err) == outdated {
+		w.identity = ""
+		err = w.round(ctx, endings)
+	}
+	return make([]struct{}, len(endings)), err
+}
+
+func (w *writer) round(ctx context.Context, endings []ending) error {
+	if w.identity == "" {
+		if err := w.begin(ctx); err != nil {
+			return err
+		}
+	}
+	ends := make([]string, len(endings))
+	for i, e := range endings {
+		ends[i] = "(" + textLiteral(e.job) + ", " + bytesLiteral(e.end) + ")"
+	}
+	w.own.Number++
+	err := w.exec(ctx, fmt.Sprintf(storeMark, textLiteral(w.identity), numberLiteral(w.own.Time), lacking(w.known),
+		strings.Join(ends, ", "), rowOf(w.own.Writer), numberLiteral(w.own.Number))+commit)
+	if err != nil {
+		return err
+	}
+	signed := w.key.Sign(w.own, slices.Collect(maps.Values(w.known)))
+	w.known[w.own.Writer] = w.own
+	if err = w.poll(ctx, &signed); err != nil {
+		w.identity = "" // so that it asks again what to name, which may make room
+	}
+	return err
+}
+
+// begin asks the parties first, since a mark in a stale copy would stop the sound one too.
+func (w *writer) begin(ctx context.Context) error {
+	type birth struct {
+		identity string
+		time     []byte
+	}
+	born, err := inSession(ctx, w.db, func(ctx context.Context, conn *sql.Conn) (b birth, err error) {
+		if err = scanIn(ctx, conn, readBirth, nil, &b.identity, &b.time); err == nil {
+			_, err = conn.ExecContext(ctx, commit)
+		}
+		return b, err
+	})
+	if err != nil {
+		return err
+	}
+	w.key, w.known = mark.NewKey(born.identity), nil
+	w.own = mark.Mark{Writer: mark.Writer{len(mark.Run{}): mark.ClientSlot}, Time: int64(binary.BigEndian.Uint64(born.time))}
+	rand.Read(w.own.Writer[:len(mark.Run{})])
+	if err = w.poll(ctx, nil); err == nil {
+		w.identity = born.identity
+	}
+	return err
+}
+
+// poll shows the parties a mark, and holds the table to all those that they have.
+func (w *writer) poll(ctx context.Context, own *mark.Signed) error {
+	heard, err := w.parties.Show(ctx, w.key.Store(), own)
+	if err != nil {
+		return err
+	}
+	latest, news := map[mark.Writer]mark.Mark{}, false
+	if own != nil {
+		latest[own.Writer] = own.Mark
+	}
+	for _, m := range heard {
+		if !latest[m.Writer].Reaches(m.Mark) && w.key.Made(&m) {
+			latest[m.Writer], news = m.Mark, news || !w.known[m.Writer].Reaches(m.Mark)
+		}
+	}
+	if w.known = latest; !news {
+		return nil
+	}
+	return w.exec(ctx, fmt.Sprintf(spoil, lacking(latest), guard))
+}
+
+func lacking(marks map[mark.Writer]mark.Mark) string {
+	var rows strings.Builder
+	for _, m := range marks {
+		fmt.Fprintf(&rows, ", (%s, %s, %s)", rowOf(m.Writer), numberLiteral(m.Number), numberLiteral(m.Time))
+	}
+	return fmt.Sprintf(lacks, rows.String())
+}
+
+func rowOf(w mark.Writer) string { return fmt.Sprintf(`rpad('oncesigwriter', 101, '0') || '%x'`, w[:]) }
+
+func numberLiteral[N int64 | uint64](n N) string {
+	return bytesLiteral(binary.BigEndian.AppendUint64(nil, uint64(n)))
+}

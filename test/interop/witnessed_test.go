@@ -1,0 +1,145 @@
+package interop_test
+
+import (
+	"bytes"
+	"context"
+	"database/sql"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/client/sqlstore"
+	"keelway.example/oncesig/internal/caller/job/durable"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/mark"
+)
+
+// wrapped hides all of a store but its Swap.
+type wrapped struct{ client.JobStore }
+
+// ownJobs is a program that keeps its jobs in sqlstore.
+type ownJobs struct {
+	cluster *testcluster.Cluster
+	client  *client.Client
+	db      *sql.DB
+}
+
+// end signs or cancels a job, until it has its end or the store is refused.
+func (o ownJobs) end(name string, cancel bool) (end []byte, refused bool) {
+	job, store := client.Job{ID: name, Key: o.cluster.Keys[0].ID, Message: []byte("pay 5")}, wrapped{sqlstore.New(o.db)}
+	o.cluster.Await(func() (err error) {
+		if cancel {
+			var c client.Cancellation
+			c, err = o.client.CancelJob(context.Background(), store, job)
+			end = append([]byte(c.Outcome), c.Signature...)
+		} else {
+			end, err = o.client.SignJob(context.Background(), store, job)
+		}
+		if refused = strings.Contains(fmt.Sprint(err), "AcceptLoss"); refused {
+			return nil
+		}
+		return err
+	})
+	return end, refused
+}
+
+func TestSignJobSignsNoJobAgainAfterASnapshotIsRestoredInPlace(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	for name, c := range map[string]struct {
+		driver string
+		cancel bool
+		// heir takes the job up again. It is given the worker that ended it, and one that has been idle since before the snapshot.
+		heir func(worker, idle ownJobs) ownJobs
+	}{
+		"the same process": {"postgres", false, func(worker, _ ownJobs) ownJobs { return worker }},
+		"an idle process":  {"pgx", false, func(_, idle ownJobs) ownJobs { return idle }},
+		"a cancel":         {"postgres", true, func(worker, _ ownJobs) ownJobs { return ownJobs{cluster, cluster.Client(), worker.db} }},
+		"a new process, once every node has restarted": {"pgx", false, func(worker, _ ownJobs) ownJobs {
+			cluster.Restart(cluster.Nodes()...)
+			return ownJobs{cluster, cluster.Client(cluster.Coordinators[1]), worker.db}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := startPostgres(t)
+			db := d.open(c.driver, postgresPort)
+			worker, idle := ownJobs{cluster, cluster.Client(), db}, ownJobs{cluster, cluster.Client(), db}
+			kept, _ := idle.end("kept", false)
+			worker.end("kept", false)
+			d.copyFiles()
+			first, _ := worker.end("payout", false)
+			d.startFrom("data", "", postgresPort)
+			if again, refused := worker.end("payout", false); refused || !bytes.Equal(again, first) {
+				t.Fatal("a crash that lost nothing changed the job's end")
+			}
+
+			d.takeOver()
+			heir := c.heir(worker, idle)
+			if second, refused := heir.end("payout", c.cancel); !refused || len(second) > 0 {
+				t.Fatalf("the job got another end: %q", second)
+			}
+			if _, err := d.swap(db, "later", "", "first"); !strings.Contains(fmt.Sprint(err), "AcceptLoss") {
+				t.Errorf("a worker that asks no party got %v", err)
+			}
+			d.must(sqlstore.New(db).AcceptLoss(t.Context()))
+			for _, o := range []ownJobs{heir, worker, idle} {
+				if again, refused := o.end("kept", false); refused || !bytes.Equal(again, kept) {
+					t.Error("the store did not go on once its loss was accepted")
+				}
+			}
+
+			// That excuses no later loss, even of a worker that was there before.
+			d.execute("CREATE TABLE earlier AS SELECT * FROM oncesig_jobs WHERE job NOT LIKE 'oncesigmark%'")
+			worker.end("next", false)
+			d.execute("DELETE FROM oncesig_jobs WHERE job NOT LIKE 'oncesigmark%'", "INSERT INTO oncesig_jobs SELECT * FROM earlier")
+			if _, refused := idle.end("next", false); !refused {
+				t.Error("a second loss passed")
+			}
+		})
+	}
+}
+
+func TestMoreProcessesThanThePartiesKeepMarksOfMayFollowEachOther(t *testing.T) {
+	t.Parallel()
+	cluster, d := testcluster.Start(t, testcluster.Options{}), startPostgres(t)
+	d.startPooler(3)
+	for n := range wire.MaxStoreMarks + 8 {
+		db := d.open(drivers[n%2], poolerPort, "SELECT")
+		if _, refused := (ownJobs{cluster, cluster.Client(), db}).end("job", false); refused {
+			t.Fatalf("process %d was refused", n)
+		}
+		d.must(db.Close())
+	}
+}
+
+// swapWith ends a job, with parties that show has the word of.
+func (d *database) swapWith(db *sql.DB, show func(*mark.Signed) mark.Heard) error {
+	parties := &durable.Parties{Show: func(_ context.Context, _ mark.Store, own *mark.Signed) (mark.Heard, error) { return show(own), nil }}
+	_, err := sqlstore.New(db).Swap(parties.Into(d.Context()), "job", "", client.JobState{RequestID: "first", Signature: []byte("signed")})
+	return err
+}
+
+func TestNoMarkIsMadeInACopyThatLacksItsJob(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	db := d.open("postgres", postgresPort)
+	if d.swapWith(db, func(own *mark.Signed) mark.Heard {
+		if own != nil {
+			t.Error("the parties were shown a mark")
+		}
+		d.execute("DELETE FROM oncesig_jobs WHERE job = 'job'")
+		return nil
+	}) == nil {
+		t.Error("the job's end was given")
+	}
+}
+
+func TestNoCoordinatorStopsSQLStoreWithAMarkOfItsOwn(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	forged := mark.NewKey("another").Sign(mark.Mark{Number: 1, Time: time.Now().Add(time.Hour).UnixMicro()}, nil)
+	d.must(d.swapWith(d.open("postgres", postgresPort), func(*mark.Signed) mark.Heard { return mark.Heard{forged.Tagged} }))
+}
