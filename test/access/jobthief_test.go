@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
@@ -110,10 +111,30 @@ func (th *thieves) rob(name string, parties []*dev.Node) client.Job {
 	if again, err := th.jobs.Sign(ctx, good); !bytes.Equal(again, first) {
 		th.t.Errorf("the job got a second signature: %v", err)
 	}
-	// The secret does get further signatures, but only of the approved message.
-	_, err = th.secret.SignRequest(ctx, th.asGateway(good))
-	th.Must(err)
 	return good
+}
+
+// An approval names no ID, so no cancel can show that the gateway's secret has not used it, or will not.
+func TestNoJobThatMayHaveAnApprovalIsCalledNeverSigned(t *testing.T) {
+	th := startGuarded(t, frost.FROST3).thieves()
+	var fault error
+	for _, name := range []string{"unsent", "begun"} {
+		job := client.Job{ID: name, Key: th.Keys[0].ID, Message: message}
+		if name == "begun" {
+			_, err := th.jobs.Sign(t.Context(), job)
+			th.denied("the job, before it has its approval", err)
+		}
+		approved := th.approvedJob(th.approver, job)
+		if end, err := th.jobs.Cancel(t.Context(), job); err != nil || end.Outcome != client.Withdrawn {
+			t.Errorf("the cancel of the job %q gave %q and %v", name, end.Outcome, err)
+		}
+		if _, err := th.secret.SignRequest(t.Context(), th.asGateway(approved)); err == nil {
+			fault = errors.New("the gateway's secret signed a withdrawn job's message")
+		} else {
+			th.denied("a withdrawn job", err)
+		}
+	}
+	known.Bug(t, "stolen-secret-reuses-job-approval", fault)
 }
 
 func TestNeitherATokenNorASecretGetsMoreThanTheApprovedJobs(t *testing.T) {

@@ -176,6 +176,9 @@ func (g *guarded) succeed(callers ...*client.Client) *testcluster.Cluster {
 	_, err := g.HandOver(next, "--timeout", "3m")
 	g.Must(err)
 	g.MoveTo(next, g.Coordinators...)
+	for _, c := range g.Coordinators { // each moves by itself, and a job may go to any
+		callers = append(callers, g.Client(c))
+	}
 	for _, api := range callers {
 		g.Await(func() error {
 			if id, _ := ident.ParseRequestID(string(g.request(api).ID)); id.Stamp.Cell < next.Cluster.Manifest.FirstCell {

@@ -130,6 +130,16 @@ func (w *Worker) Write() (was string, next State) {
 	return w.stored.ID, w.next
 }
 
+// Denying reports whether the write would end the job as NeverSigned.
+func (w *Worker) Denying() bool { return w.step == Store && w.next.Outcome() == NeverSigned }
+
+// Withdraw has such a write say only Withdrawn, since a signature may exist that is of none of the job's IDs.
+func (w *Worker) Withdraw() {
+	if w.Denying() {
+		w.next.End = []byte(cancelledAs + Withdrawn)
+	}
+}
+
 // Stored takes up what the store durably holds after the write, whoever put it there.
 func (w *Worker) Stored(state State) error {
 	w.expect(Store)

@@ -137,9 +137,32 @@ func (b *batch) refresh(ctx context.Context) {
 // record takes each task as far as the store can, so that it has ended or needs the parties.
 func (b *batch) record() {
 	b.makeIDs()
-	for tasks := b.at(job.Store); len(tasks) > 0; tasks = b.at(job.Store) {
+	for tasks := b.writers(); len(tasks) > 0; tasks = b.writers() {
 		b.swap(tasks)
 	}
+}
+
+// writers lists the tasks that need the store. None writes never_signed for a job that
+// may have an approval, since that holds under IDs which the store never sees (rule 28).
+func (b *batch) writers() []*task {
+	for _, t := range b.tasks {
+		if t.ended || !t.Denying() {
+			continue
+		}
+		word := t.word
+		if word == nil { // a call to sign is finishing another's cancel, and may have been answered
+			asking, cancel := context.WithTimeout(context.Background(), answerWithin)
+			found, _ := b.consult(asking, service.GetKey{ID: t.Key, Path: t.Path})
+			cancel()
+			word = &found[0]
+		}
+		if word.Refusal != nil {
+			b.end(t, Result{Refusal: word.Refusal})
+		} else if word.Supervised {
+			t.Withdraw()
+		}
+	}
+	return b.at(job.Store)
 }
 
 func (b *batch) makeIDs() {

@@ -61,6 +61,8 @@ type Request struct {
 	Name string
 	job.Content
 	Approval approval.OfJob
+
+	word *service.Finding // the parties' on its key, if this call has had that
 }
 
 // ByContent is the job that is named after its content. No caller's own name has a control character, so none can take its place.
@@ -118,8 +120,9 @@ func (g *Gateway) Cancel(arrived time.Time, r Request) Result {
 	ctx, cancel := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
 	defer cancel()
 	// The store would close the job for a client that the parties have revoked.
-	if found, _ := g.consult(ctx, service.GetKey{ID: r.Key, Path: r.Path}); found[0].Refusal != nil {
-		return Result{Refusal: found[0].Refusal, Began: time.Now()}
+	found, _ := g.consult(ctx, service.GetKey{ID: r.Key, Path: r.Path})
+	if r.word = &found[0]; r.word.Refusal != nil {
+		return Result{Refusal: r.word.Refusal, Began: time.Now()}
 	}
 	return g.run(arrived, job.ToWithdraw, []Request{r})[0]
 }

@@ -39,6 +39,7 @@ type world struct {
 	revoked   bool
 	disabled  bool      // every key is
 	frozen    bool      // likewise
+	approver  bool      // a policy names one
 	downSince time.Time // of cell 0, unless zero
 	questions int
 	row       store.Row
@@ -151,7 +152,7 @@ func (w *world) FindAll(_ context.Context, r service.FindKeys) (found []service.
 	}
 	found = make([]service.Finding, r.Len())
 	for i, key := range r.Readable {
-		switch {
+		switch found[i].Supervised = w.approver; {
 		case key.ID != payout.Key:
 			found[i].Refusal = &service.Refusal{Code: service.Retry} // as for an unknown key, while a cell is down
 		case w.disabled:
@@ -349,6 +350,22 @@ func TestACancelClosesTheJobToNewIDsAndEndsWithThePartiesSignature(t *testing.T)
 			w.refuses = nil
 			w.want(map[bool]string{true: "signed", false: "cancelled"}[signed], sign(g))
 			w.want(outcome, cancel(g))
+		})
+	}
+}
+
+func TestAJobThatMayHaveAnApprovalIsOnlyWithdrawn(t *testing.T) {
+	for _, finish := range []func(*jobs.Gateway) jobs.Result{nil, cancel, sign} {
+		inWorld(t, func(w *world, g *jobs.Gateway) {
+			if w.approver = true; finish != nil {
+				w.begin(g)
+				w.refuse(service.Refusal{Code: service.Retry}, always)
+				w.want("retry", cancel(g))
+				w.refuses = nil
+				finish(g)
+				w.approver = false
+			}
+			w.want("withdrawn", cancel(g))
 		})
 	}
 }
