@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"reflect"
@@ -128,15 +129,18 @@ func positional(count int) cobra.PositionalArgs {
 
 func newPolicyInitCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "init", Short: "Sign a first policy, which allows nothing", Args: cobra.NoArgs}
-	version := cmd.Flags().Uint64("version", 1, "the version to start at")
+	version := cmd.Flags().Uint64("version", 1, "the version to start at; above 1, it keeps what the parties' copy forbids")
 	lost := cmd.Flags().Bool("lost", false, "replace a lost policy: keep what the parties' copy forbids, and take the time as its version, unless --version is higher")
+	drop := cmd.Flags().Bool("drop-guards", false, "do not ask the parties, and so drop the last policy's disabled keys, approvers, limits and quarantines")
 	link := addOperatorLink(cmd)
-	cmd.Flag("offline").Usage = "with --lost: do not ask the parties, and so drop the disabled keys, approvers, limits and quarantines"
+	cmd.Flag("offline").Hidden = true
 	return asOperator(cmd, func(m *manifest.Manifest, admin *secret.Admin, path string, _ []string) (err error) {
 		defer link.close()
 		var rules policy.Rules
 		if *lost { // the version never comes from the cluster, where a liar could name the highest that there is (rule 27)
 			*version = max(*version, uint64(time.Now().UnixMilli()))
+		}
+		if *version > 1 && !*drop {
 			if rules, err = lostGuards(link, m, admin.Party, *version); err != nil {
 				return err
 			}
@@ -149,7 +153,7 @@ func newPolicyInitCmd() *cobra.Command {
 			return err
 		}
 		switch {
-		case *lost && !link.offline:
+		case *version > 1 && !*drop:
 			printPolicy(cmd.OutOrStdout(), first, nil)
 		case *version > 1:
 			fmt.Fprintln(cmd.ErrOrStderr(), "note: before you install it, disable the keys, name the approvers, set the limits and quarantine the runs that the policy before it did")
@@ -161,8 +165,10 @@ func newPolicyInitCmd() *cobra.Command {
 // lostGuards asks the parties what an operator's last policy forbade. An empty policy
 // would switch its disabled keys back on, and let its clients sign with no approver.
 func lostGuards(link *operatorLink, m *manifest.Manifest, own ident.Party, version uint64) (policy.Rules, error) {
+	const wayOut = "If the cluster is out of reach, give --drop-guards, and set those again yourself"
+	const need = "the parties must show the lost policy, so that its disabled keys, approvers, limits and quarantines are kept"
 	if link.offline {
-		return policy.Rules{}, nil
+		return policy.Rules{}, errors.New(need + "\n" + wayOut)
 	}
 	c, err := link.open()
 	var state *oncall.State
@@ -170,8 +176,7 @@ func lostGuards(link *operatorLink, m *manifest.Manifest, own ident.Party, versi
 		state, err = oncall.Latest(link.cmd.Context(), c, oncall.Question{Epoch: m, Policies: true})
 	}
 	if err != nil {
-		return policy.Rules{}, fmt.Errorf("the parties must show the lost policy, so that its disabled keys, approvers, limits and quarantines are kept: %w\n"+
-			"If the cluster is out of reach, add --offline, and set those again yourself", err)
+		return policy.Rules{}, fmt.Errorf("%s: %w\n%s", need, err, wayOut)
 	}
 	for _, last := range state.Policies {
 		switch {
