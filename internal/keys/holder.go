@@ -149,7 +149,7 @@ func (k *Holder) use(st *store.Store) {
 	k.succession.Copier = k.copier
 	k.maker = create.New(h, create.Config{
 		Self: cfg.Self, Member: k.member, Store: k.store, Copier: k.copier, Gate: cfg.Gate, Closed: k.closed, Voucher: k.voucherFor,
-		Full: k.noRoom, Record: cfg.Record, Forgotten: func() error { return k.forgotten(wire.OfKeys) },
+		Full: k.noRoom, Record: cfg.Record, Forgotten: k.mayDeal,
 	})
 	k.forJobs.Store(&forJobs{k.store, k.copier})
 }

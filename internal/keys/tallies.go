@@ -2,6 +2,7 @@ package keys
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -48,6 +49,9 @@ type shown struct {
 // Tallies is the party's own. It is a step.
 func (k *Holder) Tallies() wire.Tallies {
 	all := wire.Tallies{k.tally(wire.OfKeys, k.RecordedRuns(), k.store.RecordedKeys(), k.LastRun())}
+	if k.store.Marked(store.RestoreUnchecked) { // so that any which a coordinator shows it is from before
+		all[0] = wire.Tally{Of: wire.OfKeys, Cell: k.cfg.Self.Cell, Party: k.cfg.Self.Party}
+	}
 	if f := k.freezes(); f.Synced && f.Weight > 0 {
 		all = append(all, k.tally(wire.OfFreezes, f.Weight, 0, ident.Digest{}))
 	}
@@ -157,8 +161,24 @@ func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 				k.alarm(status.RolledBack, fmt.Sprintf("it has lost %v that no party in reach has; restore the latest backup (docs/runbook.md#keys-lost)", of))
 			}
 		}
+		if slices.ContainsFunc(noted.Tallies, k.predatesRestore) && s.proven[wire.OfKeys] == s.short[wire.OfKeys] {
+			k.store.Unmark(store.RestoreUnchecked)
+		}
 		answer(a)
 	})
+}
+
+// predatesRestore reports whether a tally of keys is one that nobody has signed since: the party's own, or that of its twin in a removed cell.
+func (k *Holder) predatesRestore(t wire.Tally) bool {
+	return t.Of == wire.OfKeys && t.Party == k.cfg.Self.Party && k.epochOf(t) == k.revision && (t.Cell == k.cfg.Self.Cell || k.revision.Cell(t.Cell) == nil)
+}
+
+// mayDeal is an error while labels that have keys may seem free.
+func (k *Holder) mayDeal() error {
+	if k.store.Marked(store.RestoreUnchecked) {
+		return errors.New("no coordinator's note says whether the backup that it was restored from is the latest; restore with --keys (docs/operate/backup.md#restore)")
+	}
+	return k.forgotten(wire.OfKeys)
 }
 
 func (k *Holder) shownBy(peer ident.Peer) *shown {

@@ -66,6 +66,37 @@ func (c *cluster) hidesNoKey(label, why string) {
 	}
 }
 
+func TestNoLabelGetsASecondKeyAfterEveryDiskAndNoteIsLost(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	all, older, latest, list := slices.Concat(c.Parties, c.Coordinators), c.file("older"), c.file("latest"), c.file("list")
+	c.backup("export", c.Party(1), older, "3 keys")
+	c.does("keys", "create", "newer")
+	keys, err := c.Run("keys", "list")
+	c.Must(errors.Join(err, os.WriteFile(list, []byte(keys), 0o600)))
+	c.backup("export", c.Party(1), latest, "4 keys")
+	c.Stop(all...)
+	c.giveUpLostKeys()
+	c.restoreAll(older)
+	for range 2 { // since the new notes are no evidence either
+		c.Await(func() error {
+			out, err := c.Run("keys", "create", "newer", "--timeout", "3s")
+			if err == nil {
+				t.Fatalf("the label got a second key: %s", out)
+			}
+			if strings.Contains(out, "restore with --keys") {
+				return nil
+			}
+			return err
+		})
+		c.Restart(all...)
+	}
+	c.Stop(c.Party(1))
+	c.does("backup", "restore", "--config", c.Party(1).Config, "--keys", list, latest)
+	c.Start(c.Party(1))
+	c.awaitOutput(true, "newest", 1, "keys", "create", "newest", "--timeout", "3s")
+	c.awaitOutput(true, keys[strings.LastIndex(keys[:strings.Index(keys, "\tnewer")], "\n")+1:][:64], 1, "keys", "create", "newer")
+}
+
 func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAKey(t *testing.T) {
 	c := start(t, twoOfThree(1))
 	all, older, latest := slices.Concat(c.Parties, c.Coordinators), c.file("older"), c.file("latest")

@@ -22,6 +22,8 @@ const (
 	// RestoreUnfinished says that the last restore failed or was cut short. The party has seen signs of keys that it lacks,
 	// and peers that call themselves whole may lack them too. Only a restore that succeeds, or the operator, removes it.
 	RestoreUnfinished Mark = "keys/restore-unfinished"
+	// RestoreUnchecked says that nothing has shown the restored backup to be the latest, so newer labels may seem free.
+	RestoreUnchecked Mark = "keys/restore-unchecked"
 	// Rebuilt is the party's own note that it has copied unconfirmed runs which a disk that it lost may have confirmed.
 	Rebuilt Mark = "keys/rebuilt"
 	// Refilling is its own note that its runs with no revision are copies, and not all that an older release had.
@@ -37,7 +39,7 @@ const SuccessorFile = "keys/succession/successor"
 func (m Mark) Put(d host.Disk) error { return d.Replace(string(m), nil) }
 
 func (st *Store) loadMarks() {
-	for _, m := range []Mark{FirstStart, Restored, RestoreUnfinished, Rebuilt, Refilling, PassedOver} {
+	for _, m := range []Mark{FirstStart, Restored, RestoreUnfinished, RestoreUnchecked, Rebuilt, Refilling, PassedOver} {
 		_, err := st.Files.disk.Read(string(m))
 		st.marks[m] = err == nil
 	}
@@ -76,7 +78,7 @@ func (st *Store) Keep(name string, data []byte) { st.kept[name] = data }
 // keptFiles is those, and the marks that hold the party back.
 func (st *Store) keptFiles() map[string][]byte {
 	files := maps.Clone(st.kept)
-	for _, m := range []Mark{RestoreUnfinished, Rebuilt, Refilling, PassedOver} {
+	for _, m := range []Mark{RestoreUnfinished, RestoreUnchecked, Rebuilt, Refilling, PassedOver} {
 		if st.marks[m] {
 			files[string(m)] = nil
 		}

@@ -82,7 +82,15 @@ func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (
 		return nil, err
 	}
 	defer d.Close()
-	return o.Restore(cmd.Context(), os.DirFS(dir), d, known)
+	report, err := o.Restore(cmd.Context(), os.DirFS(dir), d, known)
+	switch {
+	case err != nil:
+	case known != nil:
+		err = d.Erase(string(store.RestoreUnchecked))
+	case o.Cell == o.Manifest.Cells[0].Number: // only that one makes keys, and is sure to be shown its own tallies
+		err = store.RestoreUnchecked.Put(d)
+	}
+	return report, err
 }
 
 func newBackupAction(verb, short string, act backupAction) *cobra.Command {
