@@ -30,3 +30,24 @@ func Every(h Host, period time.Duration, f func()) {
 		Every(h, period, f)
 	})
 }
+
+// Timers is those of some work that may end before them. A host's cannot be stopped, and would keep that work in memory.
+type Timers struct{ set []*func() }
+
+// After is [Host.After], unless Drop comes first.
+func (t *Timers) After(h Host, wait time.Duration, f func()) {
+	t.set = append(t.set, &f)
+	h.After(wait, func() {
+		if f != nil {
+			f()
+		}
+	})
+}
+
+// Drop lets go of all that have been set.
+func (t *Timers) Drop() {
+	for _, f := range t.set {
+		*f = nil
+	}
+	t.set = nil
+}

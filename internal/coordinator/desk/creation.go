@@ -41,12 +41,14 @@ type order struct {
 	approval service.Approval
 	share    ident.Client
 	done     func(service.Created, *service.Refusal) // nil once called
-	alone    bool                                    // it shares no run, since it imports, or one that it shared was denied
+	timers   host.Timers
+	alone    bool // it shares no run, since it imports, or one that it shared was denied
 }
 
 func (o *order) answer(made service.Created, refusal *service.Refusal) {
 	if done := o.done; done != nil {
 		o.done = nil
+		o.timers.Drop()
 		done(made, refusal)
 	}
 }
@@ -100,7 +102,7 @@ func (d *Desk) Create(r service.CreateKeys, a service.Approval, done func(servic
 
 func (d *Desk) enqueue(o *order) {
 	d.queued = append(d.queued, o)
-	d.host.After(queueTimeout, func() {
+	o.timers.After(d.host, queueTimeout, func() {
 		if i := slices.Index(d.queued, o); i >= 0 {
 			d.queued = slices.Delete(d.queued, i, i+1)
 			o.refuse(refuse(service.Retry, "too many calls are waiting to make keys"))

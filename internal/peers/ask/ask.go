@@ -21,6 +21,7 @@ type Poll struct {
 	Jobs int
 
 	host    host.Host
+	timers  host.Timers
 	awaited []ident.Peer
 	done    func() // nil once it has ended
 }
@@ -103,17 +104,24 @@ func (p *Poll) Review() {
 func (p *Poll) End() {
 	if done := p.done; done != nil {
 		p.done = nil
+		p.timers.Drop()
 		done()
 	}
 }
 
 // EndAfter gives those that are awaited at most some more time.
-func (p *Poll) EndAfter(wait time.Duration) { p.host.After(wait, p.End) }
+func (p *Poll) EndAfter(wait time.Duration) { p.after(wait, p.End) }
+
+func (p *Poll) after(wait time.Duration, f func()) {
+	if p.Open() {
+		p.timers.After(p.host, wait, f)
+	}
+}
 
 // Watch ends the poll once it is not worth waiting for, as it finds after a first wait and then at intervals.
 func (p *Poll) Watch(first, every time.Duration, worthwhile func() bool) {
-	p.host.After(first, func() {
-		if p.Open() && worthwhile() {
+	p.after(first, func() {
+		if worthwhile() {
 			p.Watch(every, every, worthwhile)
 			return
 		}

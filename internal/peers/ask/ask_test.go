@@ -1,8 +1,10 @@
 package ask_test
 
 import (
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/hosttest"
@@ -64,4 +66,20 @@ func TestAPollEndsOnceAndInTime(t *testing.T) {
 			t.Errorf("%s: it ended %d times, after %v, with %d answers", name, ends, took, p.answers)
 		}
 	}
+}
+
+func TestNoTimerKeepsAPollThatHasEnded(t *testing.T) {
+	h := hosttest.New(1)
+	ended := func() weak.Pointer[poll] {
+		p := &poll{book: ask.Book[*poll]{}}
+		p.book.Ask(h, p, []ident.Peer{one}, patience, func(wire.Ticket, ident.Peer) wire.Message { return new(wire.StatusQuery) }, func() {})
+		p.Watch(patience/2, patience/8, func() bool { return p.answers == 0 })
+		p.End()
+		p.EndAfter(patience)
+		return weak.Make(p)
+	}()
+	if runtime.GC(); ended.Value() != nil {
+		t.Error("its answers are still in memory")
+	}
+	h.Advance(patience)
 }
