@@ -188,6 +188,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [The parties witness the job store, in a poll beside the spend](job-witness.md)
 - [Keep open and ended jobs apart, in one table with the marks](job-store-layout.md)
 - [Settle every answer about a job, and give every job a twin](job-outcomes.md)
+- [The parties witness `sqlstore` too](witnessing-sqlstore.md)
 - [List jobs from an index, and read them as lookups do](listing-jobs.md)
 - [Time each call by stage, for the histograms, its reply and the log](stages.md)
 - [Jobs take their steps together, within a window](faster-jobs.md)

@@ -1,6 +1,6 @@
 # An approval covers a job, by a mark in its request IDs
 
-**Stands.** The code is in `internal/trust/approval/job.go`. It extends [the second approver](second-approver.md).
+**Stands.** The code is in `internal/trust/approval/job.go`. It extends [the second approver](second-approver.md). Such a job's cancel [now says `withdrawn`](bugs/approval-signs-after-never-signed.md).
 
 ## The problem
 

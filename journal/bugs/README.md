@@ -5,7 +5,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 ## Open
 
 - [Marks that are made after a handover reach the successor only through a coordinator that both epochs list](marks-after-handover-need-a-carrier.md)
-- [`SignJob` signs again after `sqlstore`'s database goes back to a snapshot in place](sqlstore-restored-in-place-signs-again.md)
+- [A stolen gateway's secret signs an approved job's message again](stolen-secret-reuses-job-approval.md)
 - [An ID that ran out of time under narrowed ballots stays in doubt if parties then restart](lapsed-ballots-leave-doubt.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
@@ -50,6 +50,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ## Shown to be no bug
 
+- [Just after a succession, the old epoch's approval still signed](old-approval-signs-while-gateways-move.md)
 - [After a crash, the audit cannot say whether a share was released](audit-leaves-release-unrecorded.md)
 - [Can one party block an ID by reporting a false result?](false-result-blocks-an-id.md)
 - [A call on a raw stream can go unanswered at a coordinator's planned stop](stream-call-crosses-stop.md)
@@ -174,6 +175,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Jobs (`node/jobs`)
 
+- [A job's approval signed without limit after `never_signed`](approval-signs-after-never-signed.md)
+- [`SignJob` signed again after `sqlstore`'s database went back to a snapshot in place](sqlstore-restored-in-place-signs-again.md)
 - [With the fourth party 440 ms away, no listing of jobs ended](listing-never-ends-with-a-far-party.md)
 - [A listing showed the job store's identity to every monitoring role](listing-shows-job-store-identity.md)
 - [A stale copy of the store said that a signed job "has no signature"](stale-copy-denies-signed-job.md)
@@ -349,6 +352,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Backups (`keys/backup`)
 
+- [With the coordinators' notes lost too, a restore gave newer labels second keys](unchecked-restore-frees-labels.md)
 - [One export as root left a backup whose restore was not whole](backup-export-by-root-spoils-restore.md)
 - [A dump that was restored with `--data-only` passed for the store](data-only-dump-signs-again.md)
 - [An export from a party that had not started since its restore left out the successor](export-drops-restored-successor.md)
@@ -460,6 +464,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Policies and manifests (`trust`, `peers/relay`)
 
+- [`policy init` dropped disabled keys and approvers with only a note](policy-init-drops-guards.md)
 - [After `deny-group CLIENT '*'`, `policy await` said that nobody had revoked](await-never-sees-all-groups-denied.md)
 - [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](approver-list-stalls-all-parties.md)
 - [With one party down, `policy await --group` could fail for as long as it stayed down](await-of-a-group-needs-all-seven.md)
@@ -492,6 +497,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Keys and cells (`keys`, `coordinator/desk`, `coordinator/router`)
 
+- [One client that paged through its keys took a coordinator to twice its `memory`](paging-keys-passes-memory.md)
 - [After all seven parties started on empty directories, a label got a second key](all-disks-lost-label-moves.md)
 - [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](cancel-in-removed-cell-then-signed.md)
 - [Redials that had been cancelled held up the rest of a program's](cancelled-redials-keep-their-place.md)
