@@ -22,7 +22,7 @@ import (
 // All its marks have the time of its birth. The digest of the table's own mark, in descent.go, is when a loss was
 // last accepted. That excuses the writers born before, and ends them. These numbers are 8 bytes, so they compare as bytes.
 const (
-	// identity is the same in every copy of the server's files. It and nextBirth are expressions on the table's own mark.
+	// identity is the same in every copy of the server's files, and gives their key. It and nextBirth are expressions on the table's own mark.
 	identity  = `concat_ws(' ', (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), job)`
 	nextBirth = `int8send(greatest((extract(epoch FROM clock_timestamp()) * 1e6)::bigint, ('x' || encode(digest, 'hex'))::bit(64)::bigint + 1))`
 	readBirth = `SELECT ` + identity + `, ` + nextBirth + ` FROM oncesig_jobs WHERE ` + isMark
@@ -33,12 +33,12 @@ const (
 
 	// storeMark fails with outdated unless the table has some jobs' ends, and is all that the writer knew it to be.
 	storeMark = durable.Begin + `DO $$ BEGIN
-	IF NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + ` AND ` + identity + ` = %[1]s AND digest < %[2]s AND NOT %[3]s)
-	OR EXISTS (SELECT FROM (VALUES %[4]s) AS e (job, signature) WHERE NOT EXISTS (SELECT FROM oncesig_jobs AS j WHERE j.job = e.job AND j.signature = e.signature)) THEN
+	IF NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + ` AND digest < %s AND NOT %s)
+	OR EXISTS (SELECT FROM (VALUES %s) AS e (job, signature) WHERE NOT EXISTS (SELECT FROM oncesig_jobs AS j WHERE j.job = e.job AND j.signature = e.signature)) THEN
 		RAISE USING ERRCODE = '` + outdated + `', MESSAGE = 'oncesig_jobs has just lost or deleted rows; send the job again';
 	END IF;
 END $$;
-INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES (%[5]s, %[6]s, '', '') ON CONFLICT (job) DO UPDATE SET digest = excluded.digest;`
+INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES (%s, %s, '', '') ON CONFLICT (job) DO UPDATE SET digest = excluded.digest;`
 	outdated = "OS002"
 
 	// spoil has guard refuse every worker, even one of an earlier release.
@@ -60,11 +60,11 @@ type writer struct {
 	parties *durable.Parties
 	rounds  gather.Queue[ending, struct{}]
 
-	// The rest belongs to the round. A writer with no identity is yet to be born.
-	identity string
-	key      *mark.Key
-	own      mark.Mark
-	known    map[mark.Writer]mark.Mark // the parties' last word, which the table has been seen to have
+	// The rest belongs to the round.
+	born  bool
+	key   *mark.Key
+	own   mark.Mark
+	known map[mark.Writer]mark.Mark // the parties' last word, which the table has been seen to have
 }
 
 func (s *Store) writerFor(parties *durable.Parties) *writer {
@@ -91,14 +91,14 @@ func (w *writer) serve(endings []ending) ([]struct{}, error) {
 	defer cancel()
 	err := w.round(ctx, endings)
 	if sqlState(err) == outdated {
-		w.identity = ""
+		w.born = false
 		err = w.round(ctx, endings)
 	}
 	return make([]struct{}, len(endings)), err
 }
 
 func (w *writer) round(ctx context.Context, endings []ending) error {
-	if w.identity == "" {
+	if !w.born {
 		if err := w.begin(ctx); err != nil {
 			return err
 		}
@@ -108,7 +108,7 @@ func (w *writer) round(ctx context.Context, endings []ending) error {
 		ends[i] = "(" + textLiteral(e.job) + ", " + bytesLiteral(e.end) + ")"
 	}
 	w.own.Number++
-	err := w.exec(ctx, fmt.Sprintf(storeMark, textLiteral(w.identity), numberLiteral(w.own.Time), lacking(w.known),
+	err := w.exec(ctx, fmt.Sprintf(storeMark, numberLiteral(w.own.Time), lacking(w.known),
 		strings.Join(ends, ", "), rowOf(w.own.Writer), numberLiteral(w.own.Number))+commit)
 	if err != nil {
 		return err
@@ -116,7 +116,7 @@ func (w *writer) round(ctx context.Context, endings []ending) error {
 	signed := w.key.Sign(w.own, slices.Collect(maps.Values(w.known)))
 	w.known[w.own.Writer] = w.own
 	if err = w.poll(ctx, &signed); err != nil {
-		w.identity = "" // so that it asks again what to name, which may make room
+		w.born = false // so that it asks again what to name, which may make room
 	}
 	return err
 }
@@ -139,9 +139,8 @@ func (w *writer) begin(ctx context.Context) error {
 	w.key, w.known = mark.NewKey(born.identity), nil
 	w.own = mark.Mark{Writer: mark.Writer{len(mark.Run{}): mark.ClientSlot}, Time: int64(binary.BigEndian.Uint64(born.time))}
 	rand.Read(w.own.Writer[:len(mark.Run{})])
-	if err = w.poll(ctx, nil); err == nil {
-		w.identity = born.identity
-	}
+	err = w.poll(ctx, nil)
+	w.born = err == nil
 	return err
 }
 
