@@ -79,11 +79,7 @@ func (c *Client) showMark(ctx context.Context, store mark.Store, own *mark.Signe
 		request.Mark = codec.Append(nil, own.Fields)
 	}
 	reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.MaySignResponse, error) {
-		reply, err := api.MaySign(ctx, request, c.tagQuestion(request, service.FindKeys{AsUser: true}))
-		if err == nil && reply.Marks == nil {
-			return nil, errors.New("this coordinator is too old to have the job store witnessed")
-		}
-		return reply, err
+		return api.MaySign(ctx, request, c.tagQuestion(request, service.FindKeys{AsUser: true}))
 	})
 	if err != nil {
 		return nil, err
