@@ -964,6 +964,7 @@ components:
           type: array
       required:
         - verdicts
+        - marks
       type: object
     PartyFile:
       description: Something that a party or its operator has signed.

@@ -2945,7 +2945,7 @@ type MaySignResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Verdicts []*SigningVerdict      `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// For a request with a store, the marks that the parties hold of it.
-	Marks         []byte `protobuf:"bytes,2,opt,name=marks,proto3,oneof" json:"marks,omitempty"`
+	Marks         []byte `protobuf:"bytes,2,opt,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4142,11 +4142,10 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12!\n" +
 	"\fearlier_tags\x18\x03 \x03(\fR\vearlierTags\x12\x14\n" +
 	"\x05store\x18\x04 \x01(\fR\x05store\x12\x12\n" +
-	"\x04mark\x18\x05 \x01(\fR\x04mark\"n\n" +
+	"\x04mark\x18\x05 \x01(\fR\x04mark\"_\n" +
 	"\x0fMaySignResponse\x126\n" +
-	"\bverdicts\x18\x01 \x03(\v2\x1a.oncesig.v1.SigningVerdictR\bverdicts\x12\x19\n" +
-	"\x05marks\x18\x02 \x01(\fH\x00R\x05marks\x88\x01\x01B\b\n" +
-	"\x06_marks\"i\n" +
+	"\bverdicts\x18\x01 \x03(\v2\x1a.oncesig.v1.SigningVerdictR\bverdicts\x12\x14\n" +
+	"\x05marks\x18\x02 \x01(\fR\x05marks\"i\n" +
 	"\x0eSigningVerdict\x12(\n" +
 	"\x03key\x18\x01 \x01(\v2\x16.oncesig.v1.SigningKeyR\x03key\x12-\n" +
 	"\arefusal\x18\x02 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\"\x89\x01\n" +
@@ -4405,7 +4404,6 @@ func file_oncesig_v1_signer_proto_init() {
 	file_oncesig_v1_signer_proto_msgTypes[29].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[30].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[33].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[35].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[37].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[38].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[41].OneofWrappers = []any{}
