@@ -261,7 +261,7 @@ func TestTheSolanaExamplePaysEachJobOnceWithinItsLimits(t *testing.T) {
 	finish("lost")
 	finish("unsigned") // four
 	finish("unsent")   // five: a rebuilt transaction counts again
-	if end, err := os.ReadFile(filepath.Join(p.dir, "unsigned.sig1")); string(end) != "never_signed" {
+	if end, err := os.ReadFile(filepath.Join(p.dir, "unsigned.sig1")); string(end) != "never_paid" { // it was withdrawn, so the worker read the blocks
 		t.Errorf("the expired draft was not cancelled: %q, %v", end, err)
 	}
 
