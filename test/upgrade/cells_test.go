@@ -87,6 +87,7 @@ func TestABackupOfEveryStandingKeepsItsLabels(t *testing.T) {
 		for _, n := range r.Parties {
 			r.Wipe(n)
 			r.prints(fmt.Sprintf("%d keys in", runsKeys), "backup", "restore", "--config", n.Config, r.path("backup"))
+			r.vouchForRestore(n)
 		}
 		r.labelsAreKept(r.startAll())
 	})

@@ -227,6 +227,11 @@ func TestChildrenKeepTheirKeysAndSignatures(t *testing.T) {
 	})
 }
 
+// vouchForRestore takes the manual's step for when no coordinator has a note, as none of a recording has.
+func (r *recording) vouchForRestore(n *dev.Node) {
+	r.Must(os.RemoveAll(filepath.Join(n.DataDir, string(store.RestoreUnchecked))))
+}
+
 func TestABackupRestoresAndGrows(t *testing.T) {
 	forEachRecording(t, func(r *recording) {
 		backup, whole := r.path("backup"), fmt.Sprintf("%d keys in", len(r.Keys))
@@ -234,6 +239,7 @@ func TestABackupRestoresAndGrows(t *testing.T) {
 			r.Wipe(n)
 			r.prints(whole, "backup", "verify", "--offline", "--config", n.Config, backup)
 			r.prints(whole, "backup", "restore", "--config", n.Config, backup)
+			r.vouchForRestore(n)
 		}
 		r.everyKeySigns(r.startAll())
 

@@ -69,7 +69,7 @@ type stream struct {
 	greeting  *pb.AnswerBatch    // until it is sent
 	ready     []*service.Call    // answers that have been taken from answered
 	sent      uint64             // of those, in all
-	rejected  []*pb.Answer
+	rejected  []rejection
 	owedCalls int
 	owedBytes int
 	unread    int // batches that are left of those that had come by unreadAt
@@ -90,6 +90,12 @@ type stream struct {
 
 	last error      // why the stream ends once nothing is owed
 	done chan error // nil once it has ended
+}
+
+// rejection is a call that was not taken up. As an answer it would take more than it is charged.
+type rejection struct {
+	ref uint64
+	why *pb.Refusal
 }
 
 // SignStream implements pb.SignerServer.
@@ -297,7 +303,7 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 		if no != nil {
 			s.api.refusals.note(s.pass.Caller, call, in.RequestId, no.Body)
 			s.pass.Release(0, weightOf(in.Lookup, in.Message))
-			s.rejected = append(s.rejected, &pb.Answer{Ref: in.Ref, Refusal: s.pass.Count(no, 1).Body})
+			s.rejected = append(s.rejected, rejection{in.Ref, s.pass.Count(no, 1).Body})
 			continue
 		}
 		call.Caller = s
@@ -339,7 +345,7 @@ func (s *stream) turnAway(ins []*pb.Call, why *refusal.Refusal) *refusal.Refusal
 	}
 	why = s.pass.Count(why, len(ins))
 	for _, in := range ins {
-		s.rejected = append(s.rejected, &pb.Answer{Ref: in.Ref, Refusal: why.Body})
+		s.rejected = append(s.rejected, rejection{in.Ref, why.Body})
 	}
 	return nil
 }
@@ -465,11 +471,12 @@ func (out *outgoing) release() {
 func (s *stream) settle(out *outgoing) []*pb.Answer {
 	n := min(len(s.rejected), pb.MaxBatchCalls)
 	most := min(len(s.ready), pb.MaxBatchCalls-n)
-	out.slab, out.hints = slices.Grow(out.slab, most)[:most], slices.Grow(out.hints, most*hintSize)
-	slab, hints, answers := out.slab, out.hints, append(out.batch.Answers, s.rejected[:n]...)
+	out.slab, out.hints = slices.Grow(out.slab, n+most)[:n+most], slices.Grow(out.hints, most*hintSize)
+	slab, hints, answers := out.slab[n:], out.hints, out.batch.Answers
 	crowded, weighed, size, now := 0, 0, 0, time.Now()
-	for _, answer := range answers {
-		if answer.Refusal == errCrowded.Body || answer.Refusal == errStopping.Body {
+	for i, r := range s.rejected[:n] {
+		out.slab[i].Ref, out.slab[i].Refusal = r.ref, r.why
+		if answers = append(answers, &out.slab[i]); r.why == errCrowded.Body || r.why == errStopping.Body {
 			crowded++
 		}
 	}
