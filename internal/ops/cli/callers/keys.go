@@ -119,9 +119,30 @@ mean it, put -- before it.`,
 		if err != nil {
 			return err
 		}
-		return printer.print(cmd.OutOrStdout(), keys...)
+		return printer.printMade(cmd, c, keys)
 	}
 	return cmd
+}
+
+// printMade first asks which keys are frozen, since the reply that made them does not say.
+func (p *keyPrinter) printMade(cmd *cobra.Command, c *client.Client, keys []client.Key) error {
+	byGroup, frozen := map[string][]client.Target{}, map[client.KeyID]bool{}
+	for _, key := range keys {
+		byGroup[key.Group] = append(byGroup[key.Group], client.Target{Key: key.ID})
+	}
+	for group, targets := range byGroup {
+		states, err := c.Frozen(cmd.Context(), group, targets...)
+		if err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "these lines do not say which keys of %q are frozen: %v\n", group, err)
+		}
+		for i, state := range states {
+			frozen[targets[i].Key] = state
+		}
+	}
+	for i := range keys {
+		keys[i].Frozen = frozen[keys[i].ID]
+	}
+	return p.print(cmd.OutOrStdout(), keys...)
 }
 
 // previewKeys prints what `keys create` would, with "new" for each key that it would make.
@@ -142,7 +163,7 @@ func previewKeys(cmd *cobra.Command, c *client.Client, group string, labels []st
 		case key.Disabled:
 			return fmt.Errorf("the key labelled %q is disabled; leave that label out, or use a new one", label)
 		case exists:
-			fmt.Fprintf(out, "%s\t%s\t%s\n", key.ID, key.Group, label)
+			_ = new(keyPrinter).print(out, key)
 		default:
 			fresh++
 			fmt.Fprintf(out, "new\t%s\t%s\n", pb.Group(group), label)
