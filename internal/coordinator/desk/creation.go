@@ -467,6 +467,8 @@ func (d *Desk) dealt(c *creation) {
 	switch {
 	case len(c.replies)-len(others) >= d.cluster.Threshold && (c.request.Import == nil || doubt != nil): // they lack keys, which may take an operator
 		d.putOff(c, refuse(service.Retry, "party %d says %q", crowded+1, c.replies[crowded].Detail))
+	case crowded >= 0 && doubt != nil:
+		d.retry(c, fmt.Sprintf("party %d says %q, and %s", crowded+1, c.replies[crowded].Detail, doubt.Message))
 	case crowded >= 0:
 		d.retry(c, fmt.Sprintf("party %d says %q", crowded+1, c.replies[crowded].Detail))
 	case !c.agreed():
