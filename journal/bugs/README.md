@@ -6,6 +6,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 - [Marks that are made after a handover reach the successor only through a coordinator that both epochs list](marks-after-handover-need-a-carrier.md)
 - [A stolen gateway's secret signs an approved job's message again](stolen-secret-reuses-job-approval.md)
+- [One client's flood on many streams takes a small coordinator past its `memory`](stream-flood-passes-memory.md)
 - [An ID that ran out of time under narrowed ballots stays in doubt if parties then restart](lapsed-ballots-leave-doubt.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
