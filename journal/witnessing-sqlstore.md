@@ -23,7 +23,12 @@ Only the chosen ones were built.
 
 ## Cost
 
-@COST
+`BenchmarkJobs` in `test/interop`, 1,500 jobs, once each, with the whole cluster and PostgreSQL on three cores of a busy machine. The newer build has this release's other changes too.
+
+| Workers | `fb8e83db` | Witnessed |
+|---|---|---|
+| 1 | 15 ms a job | 26 ms |
+| 256 | 455 jobs a second | 379 |
 
 `CancelJob` no longer gives a finished job's outcome with no cluster, since a stale copy may hold a second one. The table gains a row for each process, which nothing deletes. The product gains about 350 lines.
 
