@@ -15,7 +15,7 @@ Model testers got a job's second signature in nine ways. In most, the marks were
 | Show the mark's number while its commit runs | A gateway that dies then leaves a mark that no store has, and every crash stops jobs. |
 | Answer once the nearest party has the mark | A site tends to lose that party, the gateway and the primary together. |
 | A poll after the commit, and nothing more | The model breaks it: the gateway hears another copy's mark, and answers all the same. |
-| **A poll, and then a look for the marks** | One rule for every answer. The look commits nothing in PostgreSQL, joins any transaction that is due, and is skipped when the poll showed no new mark. |
+| **A poll, and then a look for the marks** | One rule for every answer. The look commits nothing, waits for a commit's turn only among twelve gateways or more, and is skipped when the poll showed no new mark. |
 
 The wait for a poll beside the spend then added nothing, and went. That poll is still sent. If it is lost with the gateway, the store loses the ID's commit, and the spend gets through, a cancel can say `never_signed` of a signature that the parties have and no caller was given. Only a poll before the spend would close that, for one more trip.
 
@@ -42,6 +42,7 @@ Its first form mixed a backup with the pages of two commits, and failed on the n
 
 - That a transaction could store its mark first, and then seek the others. Its new number would then pass for its own last one.
 - That each connection could enrol when it was first needed. A second one is needed just when the first is slow, and it waited for that. A gateway now enrols all four at once.
+- That a transaction has ended once `pg_locks` no longer shows it. A serializable one leaves predicate locks for as long as the waiter lives.
 - That a job should keep its room in the window until it is settled. After an overload, 62,900 of 80,000 jobs were then in time, under the test's 64,000.
 - That a verdict which settles late should be kept for ten seconds. With 700 ms to the parties, a job that came once a minute never got its signature. Verdicts never change, so only their number is bounded.
 - That a write with no name could go to the database as a read. In a file its key comes before the head, which is damage.
