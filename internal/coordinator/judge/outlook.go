@@ -83,6 +83,11 @@ func (j *Judge) Near() time.Duration {
 	})
 }
 
+// QuorumTrip is the round trip to the t nearest parties.
+func (j *Judge) QuorumTrip() time.Duration {
+	return j.ranked(func(int) int { return j.cluster.Threshold - 1 }, j.trip)
+}
+
 func (j *Judge) trip(l *presence.Link) time.Duration { return l.RoundTrip + j.host.Path(l.Peer).Delay }
 
 // Nearer is the parties outside a lane through which its signatures would have two copies clearly sooner.

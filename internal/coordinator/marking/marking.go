@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -28,6 +27,8 @@ const (
 type Desk struct {
 	// Carry, if set, is passed each party's whole list, page by page, again and again.
 	Carry func(*wire.MarkCopy)
+	// Trip is the round trip to the t nearest parties.
+	Trip func() time.Duration
 
 	host      host.Host
 	threshold int
@@ -36,7 +37,6 @@ type Desk struct {
 	carryAt   time.Duration
 	places    map[ident.Peer]uint64 // of the page that each party has been asked for
 	readings  map[ident.Peer]*reading
-	usual     atomic.Int64
 }
 
 // Gateway is a store's key, and the ear of the one who shows its marks.
@@ -57,28 +57,22 @@ type poll struct {
 	awaited                []ident.Peer
 	held, synced, overflow ident.PartySet
 	timed, late            bool // as to lateDisks
-	began                  time.Duration
 	gateway                *Gateway
 	done                   func(*service.Refusal)
 }
 
 // New returns a desk with no poll under way.
 func New(h host.Host, threshold int, parties func() []ident.Peer) *Desk {
-	d := &Desk{
+	return &Desk{
 		host: h, threshold: threshold, parties: parties,
 		polls: map[wire.Ticket]*poll{}, places: map[ident.Peer]uint64{}, readings: map[ident.Peer]*reading{},
 	}
-	d.usual.Store(int64(patience))
-	return d
 }
-
-// Usual is how long the quickest recent polls have taken, or the most that one can before any has ended. Any goroutine may call it.
-func (d *Desk) Usual() time.Duration { return time.Duration(d.usual.Load()) }
 
 // Show succeeds once t parties hold the marks, and enough have synced them. So of any two polls, one
 // hears of the other's marks, if its gateway has not before.
 func (d *Desk) Show(g *Gateway, marks []mark.Signed, done func(*service.Refusal)) {
-	ticket, p := host.NewTicket(d.host), &poll{awaited: d.parties(), began: d.host.Now(), gateway: g, done: done}
+	ticket, p := host.NewTicket(d.host), &poll{awaited: d.parties(), gateway: g, done: done}
 	d.polls[ticket] = p
 	for _, peer := range p.awaited {
 		r := d.readings[peer]
@@ -147,12 +141,8 @@ func (d *Desk) finish(ticket wire.Ticket) {
 	}
 	delete(d.polls, ticket)
 	if d.enough(p) {
-		d.usual.Store(int64(min(d.host.Now()-p.began, d.Usual()+time.Millisecond)))
 		p.done(nil)
 		return
-	}
-	if d.host.Now()-p.began >= patience { // the cell signs, but is no witness
-		d.usual.Store(0)
 	}
 	why := fmt.Sprintf("only %d parties have witnessed the job store, and %d have synced that; try again shortly", p.held.Len(), p.synced.Len())
 	if p.overflow != 0 {

@@ -12,7 +12,7 @@ import (
 	"keelway.example/oncesig/internal/trust/mark"
 )
 
-// anchorWait is how much longer than usual a poll waits for the lowest cell that can sign. Any two gateways that get its answer share a party.
+// anchorWait is how much longer than the round trip a poll waits for the lowest cell that can sign. Any two gateways that get its answer share a party.
 const anchorWait = 150 * time.Millisecond
 
 // ShowMarks shows a store's marks to every cell of every epoch, and returns once one has witnessed them (rule 40).
@@ -27,18 +27,21 @@ func (e *Epochs) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark
 		cells = append(cells, x.view.Load().listed()...)
 	}
 	var anchor *cell
-	var impatient <-chan time.Time
 	if i := slices.IndexFunc(cells, (*cell).able); i >= 0 {
-		anchor, impatient = cells[i], time.After(cells[i].machine.Marking().Usual()+anchorWait)
+		anchor = cells[i]
 	}
+	var trip time.Duration
 	verdicts := make(chan verdict, len(cells))
 	for _, c := range cells {
 		c.Step(func() {
+			if c == anchor {
+				trip = c.machine.Marking().Trip()
+			}
 			c.machine.Marking().Show(g, marks, func(no *service.Refusal) { verdicts <- verdict{c, no} })
 		})
 	}
 	var refusal *service.Refusal
-	witnessed := false
+	witnessed, impatient := false, time.After(trip+anchorWait)
 	for left := len(cells); left > 0 && (anchor != nil || !witnessed); {
 		select {
 		case v := <-verdicts:

@@ -97,14 +97,15 @@ func TestMarksGoToEveryCellAndWaitAWhileForTheLowest(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			e, cells := linkedEpochs(two.Manifest, number+1)
 			const far = 300 * time.Millisecond
-			for _, lowestAnswers := range []bool{true, true, false} {
+			cells[0].machine.Marking().Trip = func() time.Duration { return far }
+			for _, lowestAnswers := range []bool{true, false, false, true} {
 				ended := make(chan error, 1)
 				go func() {
 					ended <- e.ShowMarks(t.Context(), &marking.Gateway{Key: mark.NewKey("ours"), Hear: func([]mark.Tagged) {}}, nil)
 				}()
 				began, asked := time.Now(), answerAll(cells[1], synced)
 				time.Sleep(far)
-				if cells[0].Step(func() { cells[0].Station.(scripted).Advance(far) }); asked == 0 || len(ended) > 0 {
+				if asked == 0 || len(ended) > 0 {
 					t.Fatal("the other cell was not asked, or was enough at once")
 				}
 				want := far + anchorWait
@@ -115,6 +116,7 @@ func TestMarksGoToEveryCellAndWaitAWhileForTheLowest(t *testing.T) {
 				if err := <-ended; err != nil || time.Since(began) != want {
 					t.Errorf("after %v: %v", time.Since(began), err)
 				}
+				cells[0].Step(func() { cells[0].Station.(scripted).Advance(time.Second) }) // which ends a poll that it has not answered
 			}
 		})
 	}
