@@ -175,7 +175,8 @@ after_each_succession() {
 	! grep -l stolen "$top"/*/home/policy.toml || fail "the policies above let a revoked client back in"
 	awaits "status still names an old party" 'oncesig status > status.txt && ! grep old_party_answers status.txt'
 	signs_with_every_key "after succession $old"
-	as 1 'oncesig succession finish --cluster "$NEXT" --destroy "$ETC/destroyed.secret" "$SHARE/epoch$NEW"-retired?.toml && test -s party.secret -a -s admin.key &&
+	! as 1 'oncesig succession finish --cluster "$NEXT" --destroy typo "$SHARE/epoch$NEW"-retired?.toml' >"$top/output" 2>&1 || fail "a repeat passes over a typo"
+	as 1 'oncesig succession finish --cluster "$NEXT" --destroy "$(tail -n 1 destroyed.txt)" "$SHARE/epoch$NEW"-retired?.toml && test -s party.secret -a -s admin.key &&
 		oncesig audit verify --manifest "epoch$OLD-manifest.toml" "$OFFSITE/epoch$OLD"-*.audit' >"$top/output" 2>&1 ||
 		fail "finishing twice, or the old audit: $(cat "$top/output")"
 }

@@ -217,6 +217,8 @@ func TestAnExportBesideTheJournalCountsOnlyOnceItHasLeft(t *testing.T) {
 		}
 		return x.Reached
 	}
+	export("kept", journal.Mark{})
+	dir = t.TempDir()
 	first := export("first", journal.Mark{})
 	export("second", journal.Mark{})
 	must(0, os.Remove(filepath.Join(dir, "first")))

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/ops/audit"
@@ -19,7 +20,7 @@ type Name string
 // ByHand is exports that a script chains for itself.
 const ByHand Name = "-"
 
-// waitingName is the mark of an export that lies on the journal's own device, and then that export's path.
+// waitingName is the mark of an export that lies on the journal's own device, and then its series and its path.
 const waitingName = journal.MarkName + "-here"
 
 var (
@@ -77,19 +78,19 @@ func Acknowledge(src audit.Source, x audit.Exported, file string, series Name, a
 		return write(path, x.Reached.Text(), string(series))
 	}
 	waiting := filepath.Join(src.DataDir, waitingName)
-	mark, earlier, err := readMark(waiting)
+	mark, rest, err := readMark(waiting)
 	if err != nil {
 		return err
 	}
-	if _, err := os.Lstat(earlier); !errors.Is(err, fs.ErrNotExist) {
-		return ErrSameDevice
-	}
-	if earlier != "" && (series == ByHand || filepath.Dir(earlier) == string(series)) {
+	if earlier, ours := strings.CutPrefix(rest, string(series)+"\n"); ours {
+		if _, err := os.Lstat(earlier); !errors.Is(err, fs.ErrNotExist) {
+			return ErrSameDevice
+		}
 		if err := write(path, mark, string(series)); err != nil {
 			return err
 		}
 	}
-	if err := write(waiting, x.Reached.Text(), file); err != nil {
+	if err := write(waiting, x.Reached.Text(), string(series)+"\n"+file); err != nil {
 		return err
 	}
 	return ErrSameDevice

@@ -4,16 +4,21 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
+
+// destroyedName lists the last run's --destroy files, so that a repeat can tell one that is gone from one that is mistyped.
+const destroyedName = "destroyed.txt"
 
 func newSuccessionFinishCmd() *cobra.Command {
 	cmd := &cobra.Command{
@@ -21,7 +26,8 @@ func newSuccessionFinishCmd() *cobra.Command {
 		Short: "Destroy a retired epoch's secrets, and put the successor's files in their place",
 		Long: `Check the signed copies of a retirement, and then, in the current directory:
 
-  - overwrite and delete the old party.secret and admin.key, and each --destroy file;
+  - overwrite and delete the old party.secret and admin.key, and each --destroy file,
+    which destroyed.txt then lists;
   - keep the old manifest as epochN-manifest.toml, for the old audit exports;
   - move the files of --dir here, if it exists.
 
@@ -39,7 +45,7 @@ It stops no process, and knows of no offline copy or snapshot. Those are left to
 		if err != nil {
 			return err
 		}
-		doomed, err := retiredSecrets(cmd.ErrOrStderr(), m, *dir, *more)
+		doomed, err := retiredSecrets(m, *dir, *more)
 		if err != nil {
 			return fmt.Errorf("nothing is destroyed: %w", err)
 		}
@@ -50,6 +56,11 @@ It stops no process, and knows of no offline copy or snapshot. Those are left to
 			}
 			if err := advance(path, m, nil); err != nil {
 				return err
+			}
+		}
+		if len(*more) > 0 {
+			if err := disk.WriteFile(destroyedName, []byte(strings.Join(*more, "\n")+"\n")); err != nil {
+				return fmt.Errorf("nothing is destroyed: %w", err)
 			}
 		}
 		for _, path := range doomed {
@@ -68,7 +79,7 @@ It stops no process, and knows of no offline copy or snapshot. Those are left to
 }
 
 // retiredSecrets lists the files to destroy. It fails unless the new files can then take their places.
-func retiredSecrets(notes io.Writer, m *manifest.Manifest, dir string, more []string) (doomed []string, _ error) {
+func retiredSecrets(m *manifest.Manifest, dir string, more []string) (doomed []string, _ error) {
 	for _, name := range []string{secretName, adminName} {
 		if next := filepath.Join(dir, name); exists(next) {
 			if epoch, err := epochOf(m, next); epoch != m {
@@ -81,14 +92,10 @@ func retiredSecrets(notes io.Writer, m *manifest.Manifest, dir string, more []st
 			doomed = append(doomed, name)
 		}
 	}
-	repeated := len(doomed) == 0 // those go first
-	for _, path := range more {
-		if repeated && !exists(path) {
-			fmt.Fprintf(notes, "note: there is no %s; if no earlier run destroyed it, check that name\n", path)
-		} else {
-			doomed = append(doomed, path)
-		}
-	}
+	listed, _ := os.ReadFile(destroyedName) // without it, every file must be there
+	doomed = append(doomed, slices.DeleteFunc(slices.Clone(more), func(path string) bool {
+		return !exists(path) && slices.Contains(strings.Split(string(listed), "\n"), path)
+	})...)
 	for _, path := range doomed {
 		if epoch, err := epochOf(m, path); err != nil || !m.Retires(epoch) {
 			return nil, cmp.Or(err, fmt.Errorf("%s is not of an epoch that this retires", path))
