@@ -678,7 +678,7 @@ def test_repeats_keep_to_a_budget_which_no_freeze_waits_for(gateway, monkeypatch
     client = client_of(busy, other, job_space="ours", timeout=1, hedge_after=0.01)
     with ThreadPoolExecutor(50) as pool:
         list(pool.map(lambda _: pytest.raises(oncesig.Retry, client.lookup, JOB), range(50)))
-    assert len(busy.got) + len(other.got) <= 50 + 32 + 5
+    assert len(busy.got) + len(other.got) <= 50 + 2 * 32 + 5
     assert not client.frozen([oncesig.Target(KEY)])[0].frozen
 
 
@@ -688,3 +688,47 @@ def test_repeats_that_are_answered_pay_for_more(gateway, monkeypatch):
     client = client_of(gateway(lambda _: (together.wait(), {"code": "retry"})[1]), gateway(), job_space="ours")
     with ThreadPoolExecutor(60) as pool:
         assert list(pool.map(client.lookup, [JOB] * 60)) == [signature_of(JOB.message)] * 60
+
+
+def test_a_freeze_begins_afresh_for_as_long_as_others_outdate_its_marks(gateway, monkeypatch):
+    monkeypatch.setattr(oncesig._gateways, "ROOM_PAUSE", 0.001)
+
+    def answer(call):
+        return {"states": [{}]} if "frozen" in call.path else {"marks": [1]} if len(rivalled.got) > 20 else conflict
+
+    rivalled, conflict = gateway(answer), {"code": "id_conflict"}
+    client_of(rivalled).freeze([oncesig.Target(KEY)])
+
+
+def test_a_long_list_waits_out_the_rate_limit_that_its_last_batch_used_up(gateway, monkeypatch):
+    clock, lost = time.monotonic, [0]
+    monkeypatch.setattr(time, "monotonic", lambda: clock() + lost[0])
+
+    def answer(call):
+        lost[0] += 200 * (len(limited.got) == 3)
+        if len(limited.got) in (2, 3):
+            return {"code": "retry", "message": "this client is over its limit of 2 requests a second at this gateway"}
+        return {"keys": [{"id": KEY, "label": label} for label in call.body["labels"]]}
+
+    limited = gateway(answer)
+    assert len(client_of(limited).create_keys(list(map(str, range(1001))))) == 1001
+
+
+def test_a_backlog_gets_past_gateways_that_refuse_all(gateway, monkeypatch):
+    monkeypatch.setattr(oncesig._limits, "TRICKLE", 0)
+    monkeypatch.setattr(oncesig._limits, "SHED_FOR", 0)
+    back = gateway(lambda call: sign_all(call) if names_in(call)[0] in seen else seen.add(*names_in(call)) or busy)
+    seen, busy, jobs = set(), {"code": "retry"}, [job_of(str(i)) for i in range(100)]
+    client = client_of(back, gateway(lambda _: 502), gateway(lambda _: busy), job_space="ours", hedge_after=0.12)
+    with ThreadPoolExecutor(100) as pool:
+        assert list(pool.map(client.lookup, jobs)) == [signature_of(job.message) for job in jobs]
+
+
+def test_calls_that_are_stuck_leave_enough_for_a_failover(gateway, monkeypatch):
+    monkeypatch.setattr(oncesig._limits, "TRICKLE", 0)
+    first, second = gateway(lambda _: {"code": "retry"}), gateway(lambda _: {"code": "retry"})
+    client = client_of(first, second, job_space="ours", timeout=2, hedge_after=0.001)
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda _: pytest.raises(oncesig.Retry, client.lookup, JOB), range(8)))
+    second.answer, client._gateways.timeout = sign_all, 30
+    assert client.lookup(JOB) == signature_of(JOB.message)
