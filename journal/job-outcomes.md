@@ -32,6 +32,22 @@ The wait for a poll beside the spend then added nothing, and went. That poll is 
 
 A count for each transaction cannot serve a listing by key, and a count by `doctor` comes too late. So twins have the same three indexes as ended jobs. They keep the time at which the job began, since to change it would write each twice.
 
+## What it costs
+
+`scripts/bench-jobs.sh workloads/peak.json --keys 1000 --connections 1 --seconds 8 --scale 0.02`, which is 600 jobs a second through seven gateways, three times in turn with `fb8e83db`. Everything shared four cores of a machine whose load was 200 to 280, and a busy disk. So the times are rough, and the new code's runs met the slower syncs. Nothing was run at the peak.
+
+| | `fb8e83db` | Now |
+|---|---|---|
+| Median, ms | 119, 133, 109 | 252, 154, 152 |
+| p99, ms | 223, 270, 252 | 721, 291, 279 |
+| The slowest test sync, ms | 12, 15, 9 | 51, 39, 44 |
+| Nodes' CPU for a job, µs | 2,844, 2,902, 2,925 | 3,003, 2,790, 2,953 |
+| PostgreSQL's | 817, 878, 821 | 1,374, 1,209, 1,200 |
+| Bytes of its log | 1,476, 1,500, 1,449 | 2,074, 2,082, 2,014 |
+| Bytes stored, of 40,000 jobs with names of 36 | 504 | 808 |
+
+So a job takes some 20 to 45 ms longer nearby, and a whole trip longer where the fourth party is far. `BenchmarkJobStore` varied by a factor of two between runs, and showed no difference beyond that.
+
 ## The seeded test
 
 `TestAJobHasOneOutcomeWhateverHappensToItsFile` puts real gateways, witnesses and files through restores, copies, damage, prunes, a failed cell and a successor. The parties are a model. At `fb8e83db`, 31 of its 100 seeds fail, by six of the bugs: a pruned job, a lost last commit, a restore that meets a journal, a stale copy's lookup, a damaged job's batch, and an old epoch's denial. 500 seeds now pass. The seed fixes the faults and delays, and not the order of goroutines.

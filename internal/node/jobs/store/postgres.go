@@ -320,15 +320,16 @@ func (p *postgres) prune(ctx context.Context, namespace string, age time.Duratio
 	if forget {
 		passes = append(passes, byName(`kind = 'ended' AND checksum = '`+prunedSum+`'`))
 	}
-	// Where ended is split, a ctid may also be another job's, which goes only if it is old enough too.
-	const statement = `WITH page AS (SELECT ctid AS at, name, written FROM ` + table + ` WHERE %[1]s AND %[2]s LIMIT %[3]d),
+	// Where ended is split, a ctid may also be another job's, which goes only if it is old enough too. IS TRUE has the names hashed, and not joined.
+	const statement = `SET LOCAL enable_seqscan = off; SET LOCAL jit = off;
+WITH page AS (SELECT ctid AS at, name, written FROM ` + table + ` WHERE %[1]s AND %[2]s LIMIT %[3]d),
 gone AS (DELETE FROM ` + table + ` WHERE %[1]s AND ctid = ANY (ARRAY(SELECT at FROM page)) AND %[4]s RETURNING name),
 bare AS (UPDATE ` + table + ` SET (kind, digest, key, path, request_id, outcome, earlier_request_ids, checksum) = ('ended', '', '', '', '', '', NULL, '` + prunedSum + `')
 	WHERE %[1]s AND ctid = ANY (ARRAY(SELECT at FROM page)) AND NOT %[4]s RETURNING name),
 gone_twins AS (DELETE FROM ` + table + ` WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE gone))
-	AND namespace || name IN (SELECT %[5]s || name FROM gone)),
+	AND (namespace || name IN (SELECT %[5]s || name FROM gone)) IS TRUE),
 bare_twins AS (UPDATE ` + table + ` SET (key, path, checksum) = ('', '', '') WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE bare))
-	AND namespace || name IN (SELECT %[5]s || name FROM bare))
+	AND (namespace || name IN (SELECT %[5]s || name FROM bare)) IS TRUE)
 SELECT %[6]s, (SELECT count(*) FROM gone) + (SELECT count(*) FROM bare) FROM page`
 	goes := fmt.Sprintf(`(%t OR substr(name, 1, 1) = %s)`, forget, literal(ContentMark))
 	for _, s := range passes {
