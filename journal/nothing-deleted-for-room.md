@@ -24,7 +24,7 @@ Seven real parties on four shared cores each had an 8 MiB volume, `stamp_life` 3
 
 - **A disk that is too small, or whose audit nobody exports, stops signing.** The manual's 350 GB for the peak has about two hours to spare for an export that fails, by arithmetic.
 - **A flood keeps its room** for the retention. It leaves 3% to the others, and a client that is larger than the flood is refused first.
-- **A flood of refused requests stops its coordinator** for all clients, until the next export. A party cannot charge a client whose tag it has not verified, and a dishonest coordinator could name any.
+- **Refused requests are charged to their coordinator,** since a party cannot charge a client whose tag it has not verified. At first one client with a wrong key thereby stopped its coordinator for all, as in the table. Now a coordinator asks the parties first, which records nothing, while a client has had 256 more refusals than signatures. Such a client's calls take a trip more.
 - **A party with a smaller disk than its peers'** fills with what they sign, and then stands aside.
 - `oncesig dev` keeps signatures for an hour, so its quota holds 10,000 a second. The harness keeps them for 15 minutes.
 

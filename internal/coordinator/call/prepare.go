@@ -21,7 +21,7 @@ import (
 
 // takeUp gives a request to sign its ballot.
 func (t *Table) takeUp(r *Request) {
-	r.askFirst = t.guess(r)
+	r.askFirst = t.guess(r) || r.client.vain >= maxDenials
 	var round uint32
 	if r.Call.Sending > 1 {
 		round = r.Call.Sending

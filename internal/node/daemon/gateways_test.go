@@ -3,6 +3,7 @@ package daemon
 import (
 	"crypto/rand"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +18,7 @@ import (
 // watchFiles is watchConfig for a configuration that never changes.
 func watchFiles(gs *gateways) *watcher {
 	w := gs.watchConfig(os.DevNull, config.Coordinator{})
-	w.text = []byte{}
+	w.sum, _ = w.read(io.Discard)
 	return w
 }
 

@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -32,8 +34,7 @@ type watcher struct {
 	// settle, if set, ends each round, so that the changes to many files are taken up as one.
 	settle func()
 
-	text    []byte // as last applied or refused; nil if it could not be read
-	scratch bytes.Buffer
+	sum     uint64      // of the text as last applied or refused; zero if it could not be read
 	refused atomic.Bool // the file is not what is in force
 }
 
@@ -76,33 +77,47 @@ func (w *watcher) report(log *slog.Logger, err error) {
 
 // check goes by content alone: a file can be replaced with its time and size kept.
 func (w *watcher) check() (changed bool, err error) {
-	if err := w.read(); err != nil {
-		changed = w.text != nil || !w.refused.Load()
-		if w.text = nil; changed && w.gone != nil {
+	var text bytes.Buffer
+	sum, err := w.read(io.Discard)
+	if err == nil && sum != w.sum {
+		sum, err = w.read(&text)
+	}
+	if err != nil {
+		changed = w.sum != 0 || !w.refused.Load()
+		if w.sum = 0; changed && w.gone != nil {
 			w.gone()
 		}
 		return changed, err
 	}
-	if w.text != nil && bytes.Equal(w.scratch.Bytes(), w.text) {
+	if sum == w.sum {
 		return false, nil
 	}
-	w.text = append([]byte{}, w.scratch.Bytes()...)
-	return true, w.apply(w.text)
+	w.sum = sum
+	return true, w.apply(text.Bytes())
 }
 
-func (w *watcher) read() error {
+var (
+	sumSeed     = maphash.MakeSeed()
+	readBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
+)
+
+// read copies the file, and returns its sum, which is never zero.
+func (w *watcher) read(to io.Writer) (sum uint64, err error) {
 	fd, err := syscall.Open(w.path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0) // os.Open would make five more system calls
 	if err != nil {
-		return &os.PathError{Op: "open", Path: w.path, Err: err}
+		return 0, &os.PathError{Op: "open", Path: w.path, Err: err}
 	}
 	file := os.NewFile(uintptr(fd), w.path)
 	defer file.Close()
-	w.scratch.Reset()
-	size, err := w.scratch.ReadFrom(io.LimitReader(file, maxWatched+1))
+	buffer := readBuffers.Get().(*[32 << 10]byte) //nolint:forcetypeassert // the pool holds nothing else
+	defer readBuffers.Put(buffer)
+	var hash maphash.Hash
+	hash.SetSeed(sumSeed)
+	size, err := io.CopyBuffer(io.MultiWriter(&hash, to), io.LimitReader(file, maxWatched+1), buffer[:])
 	if size > maxWatched {
-		return fmt.Errorf("it is over %d MiB", maxWatched>>20)
+		return 0, fmt.Errorf("it is over %d MiB", maxWatched>>20)
 	}
-	return err
+	return hash.Sum64() | 1, err
 }
 
 func anyRefused(watchers []*watcher) func() bool {

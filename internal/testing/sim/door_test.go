@@ -71,6 +71,32 @@ func TestAClientThatIsAlwaysDeniedStopsBurningNonces(t *testing.T) {
 	})
 }
 
+func TestAClientThatIsMostlyRefusedStopsFillingTheJournals(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.referee.Threat.Tampered = w.cluster.Everyone() // since it takes every key to exist
+		flood := func() {
+			w.mustSign(c1, w.fresh(c1))
+			var requests []request
+			for range 32 {
+				r := w.fresh(c1)
+				r.key[0]++
+				requests = append(requests, r)
+			}
+			w.await(w.submit(c1, requests...)...)
+		}
+		for range 12 {
+			flood()
+		}
+		spends, recorded := tap[*wire.Spend](w), 0
+		flood()
+		for _, s := range *spends {
+			recorded = max(recorded, len(s.message.Items))
+		}
+		w.require(len(*spends) == w.cluster.Threshold && recorded == 1, "%d spends were sent, with up to %d requests", len(*spends), recorded)
+	})
+}
+
 func TestStrangersCannotCrowdOutKeyCalls(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
