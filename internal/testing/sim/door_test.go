@@ -91,7 +91,7 @@ func TestAClientThatIsMostlyRefusedStopsFillingTheJournals(t *testing.T) {
 		spends, recorded := tap[*wire.Spend](w), 0
 		flood()
 		for _, s := range *spends {
-			recorded = max(recorded, len(s.message.Items))
+			recorded = max(recorded, len(s.m.Items))
 		}
 		w.require(len(*spends) == w.cluster.Threshold && recorded == 1, "%d spends were sent, with up to %d requests", len(*spends), recorded)
 	})
