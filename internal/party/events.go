@@ -2,6 +2,7 @@ package party
 
 import (
 	"fmt"
+	"iter"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
@@ -14,24 +15,37 @@ import (
 func (p *Party) recordPolicy(signed, earlier *policy.Signed) {
 	own := signed.Party() == p.self.Party
 	var events []event.Event
-	p.host.Work(host.Background, func() {
-		events = policyEvents(signed, "is in force", []policy.Entry{{}})
-		if own {
-			dropped, added := signed.Changes(earlier)
-			events = append(events, policyEvents(signed, "drops: ", dropped)...)
-			events = append(events, policyEvents(signed, "has: ", added)...)
-		}
-	}, func() { p.journal.Record(nil, events...) })
+	p.host.Work(host.Background, func() { events = policyEvents(signed, earlier, own) }, func() { p.journal.Record(nil, events...) })
 }
 
-func policyEvents(signed *policy.Signed, verb string, entries []policy.Entry) []event.Event {
-	prefix := fmt.Sprintf("version %d of party %d's policy %s", signed.Version(), signed.Party(), verb)
-	events := make([]event.Event, len(entries))
-	for i, entry := range entries {
-		events[i] = event.Event{Kind: event.Policy, ID: signed.Edition().Digest, Client: entry.Client, Text: prefix + entry.Text}
-		if entry.Key != (ident.Key{}) {
-			events[i].Keys = []event.Key{{ID: entry.Key}}
+func policyEvents(signed, earlier *policy.Signed, own bool) []event.Event {
+	events := []event.Event{policyEvent(signed, "is in force")}
+	if own {
+		dropped, added := signed.Changes(earlier)
+		events = appendChanges(events, signed, "drops: ", dropped, earlier.DisabledBeyond(signed))
+		events = appendChanges(events, signed, "has: ", added, signed.DisabledBeyond(earlier))
+	}
+	return events
+}
+
+func policyEvent(signed *policy.Signed, what string) event.Event {
+	return event.Event{Kind: event.Policy, ID: signed.Edition().Digest, Text: fmt.Sprintf("version %d of party %d's policy %s", signed.Version(), signed.Party(), what)}
+}
+
+// appendChanges puts many keys in one event, since a policy may disable 65,000.
+func appendChanges(events []event.Event, signed *policy.Signed, verb string, entries []policy.Entry, disabled iter.Seq[ident.Key]) []event.Event {
+	const keysInEach = 256
+	for _, entry := range entries {
+		events = append(events, policyEvent(signed, verb+entry.Text))
+		events[len(events)-1].Client = entry.Client
+	}
+	count := 0
+	for key := range disabled {
+		if count++; count%keysInEach == 1 {
+			events = append(events, policyEvent(signed, verb+"disabled"))
 		}
+		last := &events[len(events)-1]
+		last.Keys = append(last.Keys, event.Key{ID: key})
 	}
 	return events
 }

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"iter"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -12,11 +13,21 @@ import (
 // Entry is one thing that a policy says, for an audit record.
 type Entry struct {
 	Client ident.Client // that it concerns, or zero
-	Key    ident.Key    // likewise
 	Text   string
 }
 
-// Changes compares the policy with an earlier one, which may be nil. Its cost grows with their size.
+// DisabledBeyond is the keys that the policy disables, and another does not. Either may be nil.
+func (s *Signed) DisabledBeyond(other *Signed) iter.Seq[ident.Key] {
+	return func(yield func(ident.Key) bool) {
+		for i := 0; s != nil && i < len(s.rules.Disabled); i++ {
+			if key := s.rules.Disabled[i]; (other == nil || !other.Disables(key)) && !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+// Changes compares all else in the policy with an earlier one, which may be nil. Its cost grows with their size.
 func (s *Signed) Changes(earlier *Signed) (dropped, added []Entry) {
 	before := earlier.entries()
 	after := s.entries()
@@ -40,11 +51,10 @@ func (s *Signed) entries() (entries []Entry) {
 	if s == nil {
 		return nil
 	}
-	for i, client := range s.file().Clients {
+	keyless := *s
+	keyless.rules.Disabled = nil
+	for i, client := range keyless.file().Clients {
 		entries = append(entries, Entry{Client: s.rules.Clients[i].Key.ID(), Text: client.inline()})
-	}
-	for _, key := range s.rules.Disabled {
-		entries = append(entries, Entry{Key: key, Text: "disabled"})
 	}
 	for _, run := range s.rules.Quarantined {
 		entries = append(entries, Entry{Text: fmt.Sprint("quarantined ", run)})

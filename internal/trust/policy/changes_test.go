@@ -26,11 +26,19 @@ func TestChangesListWhatDiffersAndNothingElse(t *testing.T) {
 	client := later.Rules().Clients[0]
 	entry := fmt.Sprintf("client = {name = '%s', key = '%x', use = ['*']", client.Name, client.Key[:])
 	dropped, added := later.Changes(earlier)
-	if !slices.Equal(dropped, []policy.Entry{{Client: client.Key.ID(), Text: entry + ", create = ['*']}"}, {Key: ident.Key{1}, Text: "disabled"}}) ||
-		!slices.Equal(added, []policy.Entry{{Client: client.Key.ID(), Text: entry + "}"}, {Key: ident.Key{3}, Text: "disabled"}}) {
+	if !slices.Equal(dropped, []policy.Entry{{Client: client.Key.ID(), Text: entry + ", create = ['*']}"}}) ||
+		!slices.Equal(added, []policy.Entry{{Client: client.Key.ID(), Text: entry + "}"}}) {
 		t.Errorf("dropped %v, added %v", dropped, added)
 	}
-	if dropped, added := later.Changes(nil); len(dropped) != 0 || len(added) != 3 {
+	for _, c := range []struct {
+		of, beyond *policy.Signed
+		want       []ident.Key
+	}{{later, earlier, []ident.Key{{3}}}, {earlier, later, []ident.Key{{1}}}, {later, nil, []ident.Key{{2}, {3}}}, {nil, later, nil}} {
+		if got := slices.Collect(c.of.DisabledBeyond(c.beyond)); !slices.Equal(got, c.want) {
+			t.Errorf("it disables %v more, not %v", got, c.want)
+		}
+	}
+	if dropped, added := later.Changes(nil); len(dropped) != 0 || len(added) != 1 {
 		t.Errorf("a first policy drops %v, and adds %v", dropped, added)
 	}
 }

@@ -149,7 +149,9 @@ func (r Rules) canonical() Rules {
 }
 
 func sortedSet[T comparable](list []T, compare func(a, b T) int) []T {
-	return slices.Compact(slices.SortedFunc(slices.Values(list), compare))
+	sorted := append([]T(nil), list...)
+	slices.SortFunc(sorted, compare)
+	return slices.Compact(sorted)
 }
 
 // check expects canonical rules.
