@@ -233,13 +233,12 @@ func TestFiveClientsFillTheDisksAndLoseNothing(t *testing.T) {
 	five[0].await(false, "with less room")
 	c.Kill(c.Parties...)
 	c.Start(c.Parties...)
+	largest.await(false, "after a crash")
 
-	exports, err := os.MkdirTemp("/dev/shm", "oncesig-test-") //nolint:usetesting // it must be another file system
-	c.Must(err)
-	t.Cleanup(func() { os.RemoveAll(exports) })
+	exports := testcluster.Elsewhere(t)
 	for _, n := range c.Parties {
 		dir := filepath.Join(exports, n.Name)
-		_, err := c.Run("audit", "export", "--config", n.Config, "--dir", dir) // which fails if records are gone
+		_, err := c.Run("audit", "export", "--config", n.Config, "--dir", dir, "--regular") // which fails if records are gone
 		c.Must(err)
 	}
 	largest.await(true, "after an export")
