@@ -18,7 +18,7 @@ Seven real parties on four shared cores each had an 8 MiB volume, `stamp_life` 3
 | Refused | The largest client, 101 batches | Every client, from 29 s on |
 | Refusals that took over 250 ms | 0 | 0 of 3,356 |
 
-`TestFiveClientsFillTheDisksAndLoseNothing` adds kills and a new disk. In one run the alarm came 8 s before the first refusal, half of the refusals took 3 ms and the slowest 40 ms. Signing resumed 30 ms after the last export, 76 ms after the volumes grew, and 363 ms after a start with a lower `retention`.
+`TestFiveClientsFillTheDisksAndLoseNothing` adds kills and a new disk. In one run the alarm came 11 s before the first refusal, half of the refusals took 7 ms and the slowest 55 ms. Signing resumed 27 ms after the last export, 297 ms after the volumes grew, and 530 ms after a start with a lower `retention`. The test's first form did not show that the export was the cause, since a restart just before it had forgotten the coordinator's charge. A model reviewer saw that.
 
 ## What it costs
 
