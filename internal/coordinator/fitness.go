@@ -10,18 +10,21 @@ import (
 
 // fitness is what can keep a cell from signing although it has lanes.
 type fitness struct {
-	hung    atomic.Bool
-	keyRuns atomic.Uint64
+	hung, cramped atomic.Bool
+	keyRuns       atomic.Uint64
 }
 
 // Hung reports whether too few of the cell's disks answer for any signature to be stored. Any goroutine may call it.
 func (c *Coordinator) Hung() bool { return c.hung.Load() }
 
+// Cramped reports whether too few of the cell's parties have room for every client. Any goroutine may call it.
+func (c *Coordinator) Cramped() bool { return c.cramped.Load() }
+
 // KeyRuns is how many runs of keys t of the cell's parties have. Any goroutine may call it.
 func (c *Coordinator) KeyRuns() uint64 { return c.keyRuns.Load() }
 
 func (c *Coordinator) reviewFitness() {
-	hung, sound := 0, 0
+	hung, sound, refusing := 0, 0, 0
 	var runs [ident.MaxParties + 1]uint64
 	for _, l := range c.links.All() {
 		runs[l.Peer.Party] = max(runs[l.Peer.Party], l.Beat.KeyRuns)
@@ -30,10 +33,14 @@ func (c *Coordinator) reviewFitness() {
 		case l.Beat.Hung:
 			hung++
 		case l.Beat.Ready:
-			sound++
+			if sound++; len(l.Beat.NoRoomFor) > 0 {
+				refusing++
+			}
 		}
 	}
 	c.hung.Store(hung > 0 && sound < ballot.Copies)
+	quorum := c.relay.History().Latest().Threshold
+	c.cramped.Store(refusing > 0 && sound-refusing < quorum)
 	slices.Sort(runs[:])
-	c.keyRuns.Store(runs[len(runs)-c.relay.History().Latest().Threshold])
+	c.keyRuns.Store(runs[len(runs)-quorum])
 }

@@ -607,6 +607,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 ### Stored signatures and disks (`party/results`, `party/space`, `host/disk`)
 
 - [The largest policies took a party far past the `memory` that it asked for](largest-policies-pass-partys-memory.md)
+- [A cell that refused its only client for want of room kept getting that client's new IDs](full-cell-keeps-new-ids.md)
 - [One client's refused requests deleted an idle client's signatures](refused-requests-delete-others-signatures.md)
 - [When the room shrank, an idle small client lost all its signatures](shrinking-room-deletes-small-client.md)
 - [Of two clients whose IDs shared three bytes, one's flood deleted the other's signatures](clients-with-like-ids-share-one-account.md)

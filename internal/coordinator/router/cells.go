@@ -54,6 +54,7 @@ type cell struct {
 type fitness interface {
 	Ready() bool
 	Hung() bool
+	Cramped() bool
 	KeyRuns() uint64
 }
 
@@ -155,7 +156,7 @@ func (r *Router) home() int {
 	return slices.IndexFunc(r.manifest.Cells, func(c manifest.Cell) bool { return c.Number == r.homeCell })
 }
 
-// publish ranks the cells: home, then the others, then those still settling, then those that lack keys. Each
+// publish ranks the cells: home, then the others, then those that lack room for some client, then those still settling, then those that lack keys. Each
 // coordinator of one home starts the others elsewhere, to share out its load.
 // A retired cell gives no stamps, since its IDs would be forgotten with it.
 func (r *Router) publish(all []*cell, now time.Time) {
@@ -170,18 +171,21 @@ func (r *Router) publish(all []*cell, now time.Time) {
 	for i := range others {
 		v.stamps = append(v.stamps, v.find(others[(i+int(r.cfg.Number-1)/len(listed))%len(others)].Number))
 	}
-	var unsettled, behind []*cell
+	var cramped, unsettled, behind []*cell
 	v.stamps = slices.DeleteFunc(v.stamps, func(c *cell) bool {
 		switch {
 		case c.behind(now):
 			behind = append(behind, c)
 		case now.Before(c.settled):
 			unsettled = append(unsettled, c)
+		case c.fitness.Cramped():
+			cramped = append(cramped, c)
 		default:
 			return false
 		}
 		return true
 	})
+	v.stamps = append(v.stamps, cramped...)
 	v.usual, v.helpers = v.stamps, slices.Clone(r.spill.helpers)
 	v.stamps = slices.Concat(v.stamps, unsettled, behind)
 	r.view.Store(v)

@@ -39,17 +39,18 @@ func TestACellThatLacksKeysRanksLast(t *testing.T) {
 
 // readyCell is the fitness of a cell that has lanes.
 type readyCell struct {
-	hung bool
-	runs uint64
+	hung, cramped bool
+	runs          uint64
 }
 
 func (readyCell) Ready() bool       { return true }
 func (c readyCell) Hung() bool      { return c.hung }
+func (c readyCell) Cramped() bool   { return c.cramped }
 func (c readyCell) KeyRuns() uint64 { return c.runs }
 
 func TestNewIDsLeaveAnUnfitCellAndReturn(t *testing.T) {
 	fit := readyCell{runs: 2}
-	for _, unfit := range []readyCell{{hung: true, runs: 2}, {runs: 1}} {
+	for _, unfit := range []readyCell{{hung: true, runs: 2}, {cramped: true, runs: 2}, {runs: 1}} {
 		r, listing := idleRouter(t)
 		r.Adopt(listing(0, 1, 2))
 		now, home := time.Now(), r.view.Load().stamps[0]

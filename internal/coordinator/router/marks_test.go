@@ -30,8 +30,9 @@ func (s scripted) Step(f func()) {
 
 type able struct{ fitness }
 
-func (able) Ready() bool { return true }
-func (able) Hung() bool  { return false }
+func (able) Ready() bool   { return true }
+func (able) Cramped() bool { return false }
+func (able) Hung() bool    { return false }
 
 // linkedEpochs returns the cells too, with the newest epoch's first.
 func linkedEpochs(m *manifest.Manifest, number uint16) (e *Epochs, cells []*cell) {

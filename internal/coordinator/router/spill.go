@@ -107,7 +107,7 @@ func (s *spill) step(main, other option, kept, lots int) int {
 func (r *Router) steer() {
 	var options []option
 	for _, c := range r.view.Load().usual {
-		if c.able() {
+		if c.able() && !c.fitness.Cramped() {
 			options = append(options, option{c.number, c.machine.Strain()})
 		}
 	}
