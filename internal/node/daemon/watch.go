@@ -29,7 +29,7 @@ const (
 type watcher struct {
 	path  string
 	apply func(text []byte) error
-	gone  func()                     // if set, it is told when the file cannot be read
+	gone  func(error)                // if set, it is told when the file cannot be read
 	named atomic.Pointer[[]*watcher] // of the files that this one names, if any
 	// settle, if set, ends each round, so that the changes to many files are taken up as one.
 	settle func()
@@ -84,8 +84,8 @@ func (w *watcher) check() (changed bool, err error) {
 	}
 	if err != nil {
 		changed = w.sum != 0 || !w.refused.Load()
-		if w.sum = 0; changed && w.gone != nil {
-			w.gone()
+		if w.sum = 0; w.gone != nil {
+			w.gone(err)
 		}
 		return changed, err
 	}
@@ -115,7 +115,7 @@ func (w *watcher) read(to io.Writer) (sum uint64, err error) {
 	hash.SetSeed(sumSeed)
 	size, err := io.CopyBuffer(io.MultiWriter(&hash, to), io.LimitReader(file, maxWatched+1), buffer[:])
 	if size > maxWatched {
-		return 0, fmt.Errorf("it is over %d MiB", maxWatched>>20)
+		return 0, fmt.Errorf("%s is over %d MiB", w.path, maxWatched>>20)
 	}
 	return hash.Sum64() | 1, err
 }
