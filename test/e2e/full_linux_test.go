@@ -13,7 +13,9 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -109,6 +111,24 @@ func TestFullDiskStandsAsideAndComesBack(t *testing.T) {
 	}
 	c.Stop(c.Parties...)
 	c.expectFindings(c.audit(c.exportAll()))
+}
+
+func TestAnExportFreesAVolumeWithNoBlockLeft(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	n := c.Party(1)
+	c.smallDisk(n)
+	c.signsWith(1, 2, 3, 4)
+	c.Stop(n) // so that it frees nothing meanwhile
+	free := c.fill(n)
+	export := []string{"audit", "export", "--config", n.Config, "--dir", testcluster.Elsewhere(t), "--regular"}
+	out, fault := c.Run(export...)
+	if _, err := os.Stat(filepath.Join(n.DataDir, journal.MarkName)); err != nil && (fault == nil || !strings.Contains(out, "free some space")) {
+		t.Errorf("the party has not been told, and the export gives %v:\n%s", fault, out)
+	}
+	free()
+	_, err := c.Run(export...)
+	c.Must(err)
+	known.Bug(t, "export-cannot-free-a-full-volume", fault)
 }
 
 func TestNoKeyIsConfirmedUntilAFullDiskHasIt(t *testing.T) {

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -19,10 +20,11 @@ import (
 // LoadTokens reads a file of bearer tokens, one on each line. It leaves comments out.
 func LoadTokens(path string) ([]string, error) {
 	w := watcher{path: path}
-	if err := w.read(); err != nil {
+	var text bytes.Buffer
+	if _, err := w.read(&text); err != nil {
 		return nil, err
 	}
-	return parseTokens(path, w.scratch.Bytes())
+	return parseTokens(path, text.Bytes())
 }
 
 func parseTokens(path string, text []byte) ([]string, error) {

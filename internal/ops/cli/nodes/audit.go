@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/series"
@@ -70,7 +71,10 @@ func newAuditExportCmd() *cobra.Command {
 			describeExport(cmd.ErrOrStderr(), sum)
 			switch {
 			case regular || seriesDir != "":
-				describeAcknowledgement(cmd.ErrOrStderr(), series.Acknowledge(src, sum, file, name, regular))
+				if err = series.Acknowledge(src, sum, file, name, regular); host.NoRoom(err) {
+					return fmt.Errorf("the export was written, but frees nothing until the party can be told: free some space on its volume, and export again: %w", err)
+				}
+				describeAcknowledgement(cmd.ErrOrStderr(), err)
 			case sum.Followed && !src.Copy:
 				describeAcknowledgement(cmd.ErrOrStderr(), series.ErrNotRegular)
 			}
