@@ -8,6 +8,6 @@
 
 **Cost.** A stamp is for all clients, so a flood that has filled one cell moves on to the next, with everybody else.
 
-**Test.** `TestNewIDsLeaveAnUnfitCellAndReturn` in `internal/coordinator/router`.
+**Test.** `TestNewIDsLeaveAnUnfitCellAndReturn` in `internal/coordinator/router`, and `TestACellIsCrampedOnlyWhileTooFewPartiesHaveRoom` in the simulator.
 
 State: fixed

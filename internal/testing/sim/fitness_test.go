@@ -27,3 +27,25 @@ func TestACellIsHungOnlyWhileTooFewDisksAnswer(t *testing.T) {
 		w.require(!c1.coordinator.Hung(), "the cell stays hung")
 	})
 }
+
+func TestACellIsCrampedOnlyWhileTooFewPartiesHaveRoom(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		resize := func(quota int64) {
+			w.tuning.ResultsQuota = quota
+			for _, p := range w.parties() {
+				w.restart(p)
+				w.settle()
+			}
+		}
+		resize(64<<10)
+		for i := 0; !c1.coordinator.Cramped() && c1.coordinator.Ready(); i++ {
+			w.require(i < 1000, "the room does not fill")
+			w.await(w.submit(c1, w.fresh(c1))...)
+			w.run(50 * ms)
+		}
+		w.require(c1.coordinator.Cramped(), "its only client is refused, and that goes unnoticed")
+		resize(1<<30)
+		w.require(!c1.coordinator.Cramped(), "the cell stays cramped")
+	})
+}
