@@ -38,14 +38,17 @@ func TestACellIsCrampedOnlyWhileTooFewPartiesHaveRoom(t *testing.T) {
 				w.settle()
 			}
 		}
-		resize(64<<10)
-		for i := 0; !c1.coordinator.Cramped() && c1.coordinator.Ready(); i++ {
+		resize(64 << 10)
+		for i, refused := 0, false; !refused; i++ {
 			w.require(i < 1000, "the room does not fill")
-			w.await(w.submit(c1, w.fresh(c1))...)
+			calls := w.submit(c1, w.fresh(c1))
+			w.await(calls...)
+			refused = calls[0].Refusal != nil
 			w.run(50 * ms)
 		}
+		w.run(500 * ms)
 		w.require(c1.coordinator.Cramped(), "its only client is refused, and that goes unnoticed")
-		resize(1<<30)
+		resize(1 << 30)
 		w.require(!c1.coordinator.Cramped(), "the cell stays cramped")
 	})
 }
