@@ -12,6 +12,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
+- [An export frees nothing on a volume that has no block left](export-cannot-free-a-full-volume.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
@@ -621,6 +622,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Stored signatures and disks (`party/results`, `party/space`, `host/disk`)
 
+- [The largest policies took a party far past the `memory` that it asked for](largest-policies-pass-partys-memory.md)
+- [A cell that refused its only client for want of room kept getting that client's new IDs](full-cell-keeps-new-ids.md)
 - [One client's refused requests deleted an idle client's signatures](refused-requests-delete-others-signatures.md)
 - [When the room shrank, an idle small client lost all its signatures](shrinking-room-deletes-small-client.md)
 - [Of two clients whose IDs shared three bytes, one's flood deleted the other's signatures](clients-with-like-ids-share-one-account.md)
