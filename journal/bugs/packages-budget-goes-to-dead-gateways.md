@@ -6,7 +6,7 @@ With one gateway dead, a backlog drained at about ten calls a second and timed o
 
 **Cause.** Each repeat cost one try, and a call's order of gateways is fixed. So a backlog paid for the dead one first, and an answer refunded less than its call had spent. Calls that kept getting `retry` also took all that trickled in.
 
-**Fix.** One payment covers a round of all the gateways, and a new call earns that much less. Half the savings are kept for first rounds. Leaving a gateway that fails at once is free.
+**Fix.** One payment covers a round of all the gateways, and a new call earns that much less. Half the savings are kept for first rounds. Leaving a gateway that fails at once is free. Stuck calls still won most later rounds, so every answer now earns the refund, a first try's too, unless its gateway is shedding load. The tester's script showed that last part, which has no test of its own.
 
 **Cost.** A full purse pays for 32 rounds, and not 32 tries.
 

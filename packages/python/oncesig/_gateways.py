@@ -218,8 +218,7 @@ class Gateways:
                         next_at = now
                     continue
                 span.renew()
-                if sent.paid:
-                    purse.refund(sent.gateway, order[0], refused_at)
+                purse.refund(sent.gateway, order[0], refused_at)
                 # The favourite's own answer is no news, and must not undo a later move.
                 if len(order) > 1 and sent.gateway != favourite:
                     self._favourite, self._return_at = sent.gateway, time.monotonic() + RETURN_EVERY

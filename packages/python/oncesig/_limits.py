@@ -85,9 +85,9 @@ class Purse:
             self._bytes -= size
 
     def refund(self, gateway: int, first: int, refused_at: float) -> None:
-        """Is for a repeat that a gateway has answered, of a call whose first gateway may have said `retry`.
+        """Is for a call that a gateway has answered, and whose first gateway may have said `retry`.
 
-        While one refuses first tries that are then served, its repeats only take their place, and earn nothing.
+        While one refuses first tries that are then served, repeats only take their place, and nothing is earned.
         """
         with self._lock:
             self._shed_at[first] = max(self._shed_at.get(first, refused_at), refused_at)

@@ -201,7 +201,7 @@ export class Gateways {
         resolve(read(reply));
         span.renew();
         learn(performance.now() - sent);
-        if (room !== undefined) this.#purse.refund(gateway, order[0], refusedAt);
+        this.#purse.refund(gateway, order[0], refusedAt);
         // The favourite's own answer is no news, and must not undo a later move.
         if (order.length > 1 && gateway !== favourite) [this.#favourite, this.#returnAt] = [gateway, performance.now() + returnEvery];
       } catch (error) {

@@ -88,8 +88,8 @@ export class Purse {
   }
 
   /**
-   * Is for a repeat that a gateway has answered, of a call whose first gateway may have said `retry`.
-   * While one refuses first tries that are then served, its repeats only take their place, and earn nothing.
+   * Is for a call that a gateway has answered, and whose first gateway may have said `retry`.
+   * While one refuses first tries that are then served, repeats only take their place, and nothing is earned.
    */
   refund(gateway: number, first: number, refusedAt: number) {
     this.#shedAt.set(first, Math.max(this.#shedAt.get(first) ?? refusedAt, refusedAt));
