@@ -668,7 +668,7 @@ components:
           description: The key's label, for the bearer of a gateway's token.
           type: string
         mark:
-          description: The target's latest mark, as Freeze or GetFreezes gave it. A thaw needs it. A freeze that has it gets id_conflict if a later freeze has been thawed. With tags, a freeze gives its new mark instead.
+          description: The target's latest mark, as Freeze or GetFreezes gave it. A thaw needs it. A bearer's freeze that has it without next_mark is invalid. With tags, a freeze gives its new mark here.
           format: byte
           type: string
         next_mark:

@@ -43,7 +43,9 @@ func (c *Client) FreezeFor(ctx context.Context, reason, group string, targets ..
 	if no := service.CheckReason(reason); reason != "" && no != nil {
 		return 0, invalid("reason", errors.New(no.Message))
 	}
-	return c.eachChange(ctx, group, targets, func(q freeze.Query) batchTry[pb.FreezeResponse] { return c.freezing(q, reason) })
+	return c.eachChange(ctx, group, targets, func(q freeze.Query) batchTry[pb.FreezeResponse] {
+		return inLivingEpochs(c, func(id *line.Identity) batchTry[pb.FreezeResponse] { return freezing(id, q, reason) })
+	})
 }
 
 // Thaw first asks which freezes the targets have, and then ends those and no later one. If a target is frozen again
@@ -59,7 +61,7 @@ func (c *Client) Thaw(ctx context.Context, group string, targets ...Target) (wit
 			states[i] = seen[t].State
 		}
 		return func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
-			return c.sendChange(ctx, api, q.Thawing(states))
+			return sendChange(ctx, api, c.cfg.Identity.inner(), q.Thawing(states))
 		}
 	})
 }
@@ -114,7 +116,7 @@ func (c *Client) statesOf(ctx context.Context, group string, targets []Target) (
 	seen := map[freeze.Target]shown{}
 	return seen, eachQuery(ctx, c, group, targets, func(q freeze.Query) batchTry[[]shown] {
 		return func(ctx context.Context, api pb.SignerClient) (*[]shown, error) {
-			now, _, err := c.freezeStates(ctx, api, q)
+			now, _, err := freezeStates(ctx, api, c.cfg.Identity.inner(), q)
 			return &now, err
 		}
 	}, func(q freeze.Query, now *[]shown) {
@@ -197,13 +199,35 @@ func (c *Client) eachChange(ctx context.Context, group string, targets []Target,
 	return withstands, nil
 }
 
+// inLivingEpochs follows a try that got a retry with one for each earlier epoch that may still sign, since
+// that must be stopped even while its successor is down. A gateway does the same for the bearer of a token.
+func inLivingEpochs[Reply any](c *Client, begin func(*line.Identity) batchTry[Reply]) batchTry[Reply] {
+	id := c.cfg.Identity.inner()
+	newest, earlier := begin(id), map[int]batchTry[Reply]{}
+	return func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
+		reply, err := newest(ctx, api)
+		if refusal := line.Explain("", err); !errors.Is(refusal, ErrRetry) || overRateLimit(refusal) {
+			return reply, err
+		}
+		for i, old := range id.Earlier() {
+			if earlier[i] == nil {
+				earlier[i] = begin(old)
+			}
+			if reply, err := earlier[i](ctx, api); err == nil {
+				return reply, nil
+			}
+		}
+		return reply, err
+	}
+}
+
 // freezing keeps each target's new mark for as long as that can win. So all the tries are one freeze, and no late one outlasts its thaw.
-func (c *Client) freezing(q freeze.Query, reason string) batchTry[pb.FreezeResponse] {
+func freezing(id *line.Identity, q freeze.Query, reason string) batchTry[pb.FreezeResponse] {
 	var planned []freeze.Mark
 	mustRead := true
 	return func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
 		if mustRead {
-			now, next, err := c.freezeStates(ctx, api, q)
+			now, next, err := freezeStates(ctx, api, id, q)
 			if err != nil {
 				return nil, err
 			}
@@ -214,13 +238,13 @@ func (c *Client) freezing(q freeze.Query, reason string) batchTry[pb.FreezeRespo
 			}
 			planned = next
 		}
-		reply, err := c.sendChange(ctx, api, freeze.Change{Query: q, Marks: planned, Reason: reason})
+		reply, err := sendChange(ctx, api, id, freeze.Change{Query: q, Marks: planned, Reason: reason})
 		refusal := line.Explain("", err)
 		mustRead = !overRateLimit(refusal) // or reading again could take each request that the limit allows
 		switch {
 		case errors.Is(refusal, ErrConflict):
 			return nil, errors.New("the keys were frozen or thawed since they were read") // this try is not late, so another follows
-		case refusal != nil && c.cfg.Identity != nil && strings.HasSuffix(refusal.Error(), refusalOfMarksIn060):
+		case refusal != nil && id != nil && strings.HasSuffix(refusal.Error(), refusalOfMarksIn060):
 			return nil, errors.New("the parties run oncesig 0.6.0, which refuses this release's marks; upgrade them, or freeze with a gateway's token or with 0.6.0")
 		}
 		return reply, err
@@ -230,10 +254,10 @@ func (c *Client) freezing(q freeze.Query, reason string) batchTry[pb.FreezeRespo
 // refusalOfMarksIn060 is in other words in every later release.
 const refusalOfMarksIn060 = `says "the keys were frozen or thawed meanwhile"`
 
-func (c *Client) sendChange(ctx context.Context, api pb.SignerClient, change freeze.Change) (*pb.FreezeResponse, error) {
-	request, cover := c.freezeRequest(change.Query, change.Digest)
+func sendChange(ctx context.Context, api pb.SignerClient, id *line.Identity, change freeze.Change) (*pb.FreezeResponse, error) {
+	request, cover := freezeRequest(id, change.Query, change.Digest)
 	for i := range change.Marks {
-		if change.Thaw || c.cfg.Identity != nil {
+		if change.Thaw || id != nil {
 			request.Keys[i].Mark = change.Marks[i][:]
 		} else {
 			request.Keys[i].NextMark = change.Marks[i][:]
@@ -250,11 +274,11 @@ func (c *Client) sendChange(ctx context.Context, api pb.SignerClient, change fre
 	if err != nil {
 		return nil, err
 	}
-	return reply, c.cfg.Identity.inner().CheckReceipts(&change, reply.Receipts)
+	return reply, id.CheckReceipts(&change, reply.Receipts)
 }
 
-func (c *Client) freezeRequest(q freeze.Query, digest func(ident.ClusterID) ident.Digest) (*pb.FreezeRequest, line.Covering) {
-	tags, cover := c.cfg.Identity.inner().Approve(digest)
+func freezeRequest(id *line.Identity, q freeze.Query, digest func(ident.ClusterID) ident.Digest) (*pb.FreezeRequest, line.Covering) {
+	tags, cover := id.Approve(digest)
 	request := &pb.FreezeRequest{Group: &q.Group, Tags: tags}
 	for _, t := range q.Targets {
 		target := &pb.FreezeTarget{Key: t.Key.String()}
@@ -267,8 +291,8 @@ func (c *Client) freezeRequest(q freeze.Query, digest func(ident.ClusterID) iden
 }
 
 // freezeStates also gives a fresh mark for each target. With a token those are the gateway's, or none if it is older than they are.
-func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze.Query) (all []shown, next []freeze.Mark, _ error) {
-	request, cover := c.freezeRequest(q, q.Digest)
+func freezeStates(ctx context.Context, api pb.SignerClient, id *line.Identity, q freeze.Query) (all []shown, next []freeze.Mark, _ error) {
+	request, cover := freezeRequest(id, q, q.Digest)
 	reply, err := api.GetFreezes(ctx, request, cover)
 	if err != nil {
 		return nil, nil, err
@@ -287,8 +311,8 @@ func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze
 	if len(now) != len(q.Targets) || len(next) > len(now) {
 		return nil, nil, line.ErrOtherKeys
 	}
-	if c.cfg.Identity != nil { // no coordinator may choose what the owner tags
+	if id != nil { // no coordinator may choose what the owner tags
 		next = q.Freezing(now, freeze.NewNonce(), time.Now()).Marks
 	}
-	return all, next, c.cfg.Identity.inner().CheckStates(&q, now, reply.Vouchers)
+	return all, next, id.CheckStates(&q, now, reply.Vouchers)
 }

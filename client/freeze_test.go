@@ -44,7 +44,7 @@ func (s *showing) Certify(_ context.Context, ch freeze.Change, _ service.Approva
 	return &freeze.Record{Change: ch}, nil
 }
 
-func (s *showing) Store(_ context.Context, r *freeze.Record, _ freeze.Seen, _ service.Approval) (service.Changed, error) {
+func (s *showing) Store(_ context.Context, r *freeze.Record, _ service.Approval) (service.Changed, error) {
 	return service.Changed{Synced: s.sign(freeze.Synced, r.Digest(s.cluster.Manifest.Cluster().ID), 4)}, nil
 }
 
@@ -115,13 +115,13 @@ func (s *stranding) States(ctx context.Context, q freeze.Query, a service.Approv
 	return s.showing.States(ctx, q, a)
 }
 
-func (s *stranding) Store(ctx context.Context, r *freeze.Record, seen freeze.Seen, a service.Approval) (service.Changed, error) {
+func (s *stranding) Store(ctx context.Context, r *freeze.Record, a service.Approval) (service.Changed, error) {
 	if len(s.stranded) < s.refusals {
 		s.stranded = append(s.stranded, r)
 		return service.Changed{}, &service.Refusal{Code: service.Retry}
 	}
 	s.table.Apply(&r.Change)
-	return s.showing.Store(ctx, r, seen, a)
+	return s.showing.Store(ctx, r, a)
 }
 
 // The test's clock is before 2020, so it orders no marks.
@@ -188,9 +188,9 @@ func (d *distant) Certify(ctx context.Context, ch freeze.Change, a service.Appro
 	return d.showing.Certify(ctx, ch, a)
 }
 
-func (d *distant) Store(ctx context.Context, r *freeze.Record, seen freeze.Seen, a service.Approval) (service.Changed, error) {
+func (d *distant) Store(ctx context.Context, r *freeze.Record, a service.Approval) (service.Changed, error) {
 	time.Sleep(distantTrip)
-	return d.showing.Store(ctx, r, seen, a)
+	return d.showing.Store(ctx, r, a)
 }
 
 func TestAFreezeAtDistantPartiesEndsAsItsFirstTryDoes(t *testing.T) {

@@ -213,7 +213,9 @@ func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *n
 			}
 		}
 		return gate
-	}, Freezes: func() Freezes { return Freezes{Weight: x.weight, Synced: true, CaughtUp: true} }, Unstored: func() []status.Gap { return x.gaps }, FreezesUnheard: func() ident.PartySet { return x.freezesUnheard }})
+	}, Freezes: func() Freezes {
+		return Freezes{Weight: x.weight, Synced: true, Level: func(ident.Peer) bool { return true }}
+	}, Unstored: func() []status.Gap { return x.gaps }, FreezesUnheard: func() ident.PartySet { return x.freezesUnheard }})
 	x.machine = x.Holder
 	x.follow()
 	return n.join(x)

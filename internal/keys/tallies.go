@@ -22,9 +22,10 @@ import (
 
 // Freezes is what a Holder knows of its party's.
 type Freezes struct {
-	Weight   uint64
-	Synced   bool // no power cut can lower that
-	CaughtUp bool
+	Weight uint64
+	Synced bool // no power cut can lower that
+	// Level reports whether the party has all that its peers have, and a coordinator.
+	Level func(coordinator ident.Peer) bool
 }
 
 // checkEvery bounds the signatures that one link can have a party check in its steps (rule 33).
@@ -91,7 +92,7 @@ func (k *Holder) unmet(all wire.Tallies, done func(wire.Tallies, error)) {
 		if k.store.Rebuilding() { // as it is after a power cut
 			err = store.ErrUnread
 		}
-		done(slices.DeleteFunc(slices.Clone(all), func(t wire.Tally) bool { return err != nil || k.meets(v, t) }), err)
+		done(slices.DeleteFunc(slices.Clone(all), func(t wire.Tally) bool { return err != nil && t.Of != wire.OfFreezes || k.meets(v, t) }), err)
 	})
 }
 
@@ -132,17 +133,24 @@ func (k *Holder) attested(all wire.Tallies, of wire.TallyOf, signed bool) bool {
 func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 	k.unmet(noted.Tallies, func(unmet wire.Tallies, err error) {
 		s := k.shownBy(from)
-		if err != nil || s == nil {
+		if s == nil {
+			answer(wire.KeyAnswer{Verdict: wire.KeyLater})
+			return
+		}
+		check := k.host.Now() >= s.checkAt
+		if check && len(unmet) > 0 {
+			s.checkAt = k.host.Now() + checkEvery
+		}
+		if err != nil { // it may sign meanwhile, so the freezes cannot wait
+			if !s.proven[wire.OfFreezes] && check && k.attested(unmet, wire.OfFreezes, true) {
+				s.proven[wire.OfFreezes], s.unmet = true, slices.Concat(s.unmet, unmet)
+			}
 			answer(wire.KeyAnswer{Verdict: wire.KeyLater})
 			return
 		}
 		a := wire.KeyAnswer{Each: make([]wire.KeyVerdict, wire.TallyKinds)}
 		if s.blind, s.unmet = noted.Blind, unmet; !s.blind {
 			k.dropShown(func(old *shown) bool { return old.gone && old.by.Identity() == from.Identity() })
-		}
-		check := k.host.Now() >= s.checkAt
-		if check && len(unmet) > 0 {
-			s.checkAt = k.host.Now() + checkEvery
 		}
 		for of := range wire.TallyKinds {
 			s.short[of] = k.attested(unmet, of, false)
@@ -153,7 +161,7 @@ func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 			hadThem := slices.ContainsFunc(unmet, func(t wire.Tally) bool {
 				return t.Of == of && t.Cell == k.cfg.Self.Cell && t.Party == k.cfg.Self.Party
 			})
-			if s.proven[of] && hadThem && k.InStep() && k.freezes().CaughtUp {
+			if s.proven[of] && hadThem && k.InStep() && (k.cfg.Freezes != nil && k.freezes().Level(from)) {
 				k.alarm(status.RolledBack, fmt.Sprintf("it has lost %v that no party in reach has; restore the latest backup (docs/runbook.md#keys-lost)", of))
 			}
 		}
@@ -210,6 +218,17 @@ func (k *Holder) errShort(of wire.TallyOf, by ident.Peer) error {
 func (k *Holder) forgotten(of wire.TallyOf) error {
 	if i := slices.IndexFunc(k.shown, func(s *shown) bool { return s.proven[of] }); i >= 0 {
 		return k.errShort(of, k.shown[i].by)
+	}
+	return nil
+}
+
+// LostFreezes is an error while a coordinator proves that a table of some weight lacks freezes. It is a step.
+func (k *Holder) LostFreezes(weight uint64) error {
+	met := func(t wire.Tally) bool { return t.Count <= weight }
+	for _, s := range k.shown {
+		if s.proven[wire.OfFreezes] && k.attested(slices.DeleteFunc(slices.Clone(s.unmet), met), wire.OfFreezes, false) {
+			return k.errShort(wire.OfFreezes, s.by)
+		}
 	}
 	return nil
 }

@@ -1,21 +1,40 @@
 package party
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // A coordinator may know of a freeze, a policy or a successor that every party has lost, or that only an earlier epoch has.
 // So its link is served only once the party has all that it listed (rule 41). That mostly takes no time, or one round trip.
+// The coordinator that knows may not be the one that asks, so a party that has just started also waits for the others (rule 43).
+const (
+	// musterWait is for every listed coordinator to link up and list what it has. Each dials ten times a second, unless there are many.
+	musterWait = time.Second
+	// lossWait is for freezes that tallies prove to be lost. They may be lost for good, so the proof cannot hold for ever.
+	lossWait = time.Minute
 
-// What comes meanwhile waits, up to these bounds for each link. The rest is lost, as any message may be.
-const maxDeferred, maxDeferredBytes = 64, 64 << 10
+	// Once a gate has been shut for gateWait, the requests at it are refused (rule 45).
+	gateWait = 1500 * time.Millisecond
+	// What else comes waits, up to these bounds for each link. The rest is lost, as any message may be.
+	maxDeferred, maxDeferredBytes = 64, 64 << 10
+)
+
+type admission struct {
+	started    time.Duration // the first tick, since opening the disk may take long
+	mustered   bool
+	unadmitted []*unadmitted
+}
 
 // unadmitted is a coordinator's link that is not served yet.
 type unadmitted struct {
 	ident.Peer
+	since    time.Duration
 	deferred []wire.Message
 	bytes    int
 }
@@ -38,6 +57,8 @@ func isRequest(message wire.Message) bool {
 		return false
 	case *wire.FreezeCall:
 		return m.Step != wire.FreezeNames && m.Step != wire.FreezeCopy
+	case *wire.KeyQuery:
+		return m.Kind != wire.QueryTallies
 	}
 	return true
 }
@@ -51,19 +72,104 @@ func (p *Party) Receive(from ident.Peer, m wire.Message) {
 	case !isRequest(m):
 		p.receive(from, m)
 		p.admit(u)
-	case len(u.deferred) < maxDeferred && u.bytes < maxDeferredBytes:
-		if u.bytes += len(wire.Append(nil, m)); u.bytes < maxDeferredBytes {
-			u.deferred = append(u.deferred, m)
+	case p.host.Now()-u.since >= gateWait && p.refuseAtGate(from, m):
+	case len(u.deferred) < maxDeferred:
+		if size := len(wire.Append(nil, m)); u.bytes+size < maxDeferredBytes {
+			u.deferred, u.bytes = append(u.deferred, m), u.bytes+size
 		}
 	}
 }
 
-func (p *Party) admit(u *unadmitted) {
-	if !p.policies.HasAllOf(u.Peer) || !p.freezes.Read(u.Peer) {
-		return
+// lacks says what a coordinator has listed that the party has yet to get, or nothing.
+func (p *Party) lacks(coordinator ident.Peer) string {
+	if !p.policies.HasAllOf(coordinator) {
+		return "it has yet to get the policies and manifests that this coordinator has kept"
+	}
+	if err := p.freezes.Unread(coordinator); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+// shut says why a link is not served, or nothing.
+func (p *Party) shut(coordinator ident.Peer) string {
+	if why := p.lacks(coordinator); why != "" || p.muster() {
+		return why
+	}
+	return "it has just started, and waits a second for the other coordinators"
+}
+
+// muster reports whether the party has all that every coordinator listed, or has waited long enough for that.
+func (p *Party) muster() bool {
+	if !p.mustered {
+		heard := map[uint16]bool{}
+		for _, u := range p.unadmitted {
+			if p.lacks(u.Peer) == "" {
+				heard[u.Coordinator] = true
+			}
+		}
+		p.mustered = len(heard) >= len(p.Manifest().Coordinators) || p.age() >= musterWait
+	}
+	return p.mustered
+}
+
+func (p *Party) age() time.Duration { return p.host.Now() - cmp.Or(p.started, p.host.Now()) }
+
+func (p *Party) lostFreezes(weight uint64) error {
+	if p.age() >= lossWait {
+		return nil
+	}
+	return p.keys.LostFreezes(weight)
+}
+
+func (p *Party) tendGates() {
+	p.started = cmp.Or(p.started, p.host.Now())
+	for _, u := range slices.Clone(p.unadmitted) {
+		if !p.admit(u) && p.host.Now()-u.since >= gateWait {
+			u.deferred = slices.DeleteFunc(u.deferred, func(m wire.Message) bool { return p.refuseAtGate(u.Peer, m) })
+		}
+	}
+}
+
+func (p *Party) admit(u *unadmitted) bool {
+	if p.shut(u.Peer) != "" {
+		return false
 	}
 	p.forgetUnadmitted(u.Peer)
 	for _, m := range u.deferred {
 		p.receive(u.Peer, m)
 	}
+	return true
+}
+
+// refuseAtGate reports whether a message is one that a caller may be waiting on. Coordinators repeat the others by themselves.
+func (p *Party) refuseAtGate(from ident.Peer, message wire.Message) bool {
+	why := wire.Clip(p.shut(from))
+	var refusal wire.Message
+	switch m := message.(type) {
+	case *wire.Inquiry:
+		refusal = &wire.Findings{Ticket: m.Ticket}
+	case *wire.KeyQuery:
+		refusal = &wire.KeyAnswer{Ticket: m.Ticket, Verdict: wire.KeyLater, Doubt: why}
+	case *wire.FreezeCall:
+		refusal = &wire.FreezeReply{Ticket: m.Ticket, Verdict: wire.FreezeLater, Detail: why}
+	case *wire.ShowMarks:
+		refusal = &wire.MarksKept{Ticket: m.Ticket, Keeping: wire.MarksRefused}
+	case *wire.Deal:
+		refusal = &wire.RunReply{Ticket: m.Ticket, Step: m.Type(), Verdict: wire.KeyLater, Detail: why}
+	default:
+		return false
+	}
+	p.host.Send(from, refusal)
+	return true
+}
+
+// statusFor is the party's status as one coordinator finds it.
+func (p *Party) statusFor(coordinator ident.Peer) status.Party {
+	s := p.Status()
+	if s.Ready && p.unadmittedLink(coordinator) != nil {
+		s.Reason = p.shut(coordinator)
+		s.Ready = s.Reason == ""
+	}
+	return s
 }

@@ -4,7 +4,6 @@ package party
 
 import (
 	"encoding/json"
-	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -76,7 +75,7 @@ type Party struct {
 	freezes *freezes.Keeper
 	marks   *marks.Keeper
 
-	unadmitted []*unadmitted
+	admission
 
 	draining, finishing bool
 }
@@ -111,7 +110,7 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 		},
 		FreezesUnheard: func() ident.PartySet { return p.freezes.Unheard() },
 		Freezes: func() keys.Freezes {
-			return keys.Freezes{Weight: p.freezes.Table.Weight(), Synced: p.freezes.Synced(), CaughtUp: p.freezes.CaughtUp()}
+			return keys.Freezes{Weight: p.freezes.Table.Weight(), Synced: p.freezes.Synced(), Level: p.freezes.Level}
 		},
 		Unstored: p.unstored,
 	})
@@ -142,9 +141,7 @@ func (p *Party) tick() {
 	p.copier.Tick()
 	p.freezes.Tick()
 	p.marks.Tick()
-	for _, u := range slices.Clone(p.unadmitted) {
-		p.admit(u)
-	}
+	p.tendGates()
 	p.reserve.Tick()
 	p.pump()
 	p.listLanes()
@@ -155,7 +152,7 @@ func (p *Party) tick() {
 // LinkUp implements host.Machine.
 func (p *Party) LinkUp(peer ident.Peer) {
 	if p.forgetUnadmitted(peer); !peer.IsParty() {
-		p.unadmitted = append(p.unadmitted, &unadmitted{Peer: peer})
+		p.unadmitted = append(p.unadmitted, &unadmitted{Peer: peer, since: p.host.Now()})
 	}
 	p.keys.LinkUp(peer)
 	p.marks.LinkUp(peer)
@@ -256,7 +253,7 @@ func (p *Party) fromCoordinator(link *presence.Link, m wire.Message) {
 		p.host.Send(from, &wire.Described{Stamp: m.Stamp, Panel: p.book.Panel(m.Stamp)})
 	case *wire.StatusQuery:
 		p.keys.LookForLosses(func() {
-			if text, err := json.Marshal(p.Status()); err == nil {
+			if text, err := json.Marshal(p.statusFor(from)); err == nil {
 				p.host.Send(from, &wire.StatusReply{Ticket: m.Ticket, JSON: text})
 			}
 		})

@@ -3029,8 +3029,8 @@ type FreezeTarget struct {
 	// The key's label, for the bearer of a gateway's token.
 	Label string  `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
 	Path  *string `protobuf:"bytes,3,opt,name=path,proto3,oneof" json:"path,omitempty"`
-	// The target's latest mark, as Freeze or GetFreezes gave it. A thaw needs it. A freeze that has it
-	// gets id_conflict if a later freeze has been thawed. With tags, a freeze gives its new mark instead.
+	// The target's latest mark, as Freeze or GetFreezes gave it. A thaw needs it. A bearer's freeze that
+	// has it without next_mark is invalid. With tags, a freeze gives its new mark here.
 	Mark []byte `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	// For a bearer's freeze, the next_mark that GetFreezes gave, for every target or none. All its tries are then
 	// one freeze, which a thaw ends for good. It gets id_conflict once it is thawed, or a later one is made.

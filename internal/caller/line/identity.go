@@ -80,6 +80,17 @@ func (id *Identity) Approve(digest func(ident.ClusterID) ident.Digest) ([]byte, 
 	return tags, Covering{Subject: credential.KeyCall(digest(m.Origin().Cluster().ID), tags)}
 }
 
+// Earlier is the identity as it asks about keys in each epoch before that one which may still sign. Those are good for nothing else.
+func (id *Identity) Earlier() (all []*Identity) {
+	if id == nil {
+		return nil
+	}
+	for _, m := range id.keyEpoch().Signing()[1:] {
+		all = append(all, &Identity{pinned: m, operator: true, tagger: id.tagger})
+	}
+	return all
+}
+
 // ApproveEarlier returns the same tags for each epoch before that one which may still sign.
 func (id *Identity) ApproveEarlier(digest func(ident.ClusterID) ident.Digest) (tags [][]byte) {
 	if id == nil {

@@ -120,15 +120,12 @@ func (d *Desk) Certify(ch *freeze.Change, call *Call, done func(*freeze.Record, 
 }
 
 // Store gives every party the record, and succeeds once every lane has one that has synced it.
-func (d *Desk) Store(r *freeze.Record, seen freeze.Seen, call *Call, done func(service.Changed, *service.Refusal)) {
+func (d *Desk) Store(r *freeze.Record, call *Call, done func(service.Changed, *service.Refusal)) {
 	var result service.Changed
 	cluster := d.epoch.Cluster()
 	m := wire.FreezeCall{Step: wire.FreezeStore, Records: [][]byte{codec.Append(nil, r.Fields)}}
 	if call.Taken.Present() != 0 {
 		m.Taken = call.Taken[:]
-	}
-	if len(seen) > 0 {
-		m.Request = codec.Append(nil, seen.Fields)
 	}
 	d.start(m, call, &poll{
 		hear:  d.collect(freeze.Synced, r.ID(), &result.Synced, policy.Revokers(cluster)),

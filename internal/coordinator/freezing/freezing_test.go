@@ -46,7 +46,7 @@ func TestAChangeIsDoneOnFourPartiesGoodSignatures(t *testing.T) {
 		}
 		calls := 0
 		play(func(d *Desk) {
-			d.Store(r, nil, new(Call), func(result service.Changed, no *service.Refusal) {
+			d.Store(r, new(Call), func(result service.Changed, no *service.Refusal) {
 				calls++
 				if (no == nil) != (signers >= 4) || result.Withstands != signers-4 {
 					t.Errorf("with %d signers it withstands %d: %v", signers, result.Withstands, no)

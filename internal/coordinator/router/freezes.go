@@ -98,20 +98,24 @@ func (e *Epochs) Certify(ctx context.Context, ch freeze.Change, a service.Approv
 	return got[0].value, nil
 }
 
-// Store implements service.Freezer. It takes the word of every cell of every epoch that can sign (rule 31).
-func (e *Epochs) Store(ctx context.Context, record *freeze.Record, seen freeze.Seen, a service.Approval) (service.Changed, error) {
+// Store implements service.Freezer. It takes the word of every cell of every epoch that can sign (rule 31). A thaw is
+// given to the epochs before its own too, but is done without them, since one that lacks it only goes on refusing (rule 43).
+func (e *Epochs) Store(ctx context.Context, record *freeze.Record, a service.Approval) (service.Changed, error) {
 	chain := e.chain.Load()
 	epochs := chain.signing()
-	stored, err := storeIn(ctx, epochs, record, seen, a, freeze.Signatures{})
+	stored, err := storeIn(ctx, epochs, record, a, freeze.Signatures{})
 	if err == nil && record.Epoch != epochs[0].id && stored[0].no == nil { // old parties sign only on their successor's word
-		stored, err = storeIn(ctx, epochs, record, seen, a, stored[0].value.Synced)
+		stored, err = storeIn(ctx, epochs, record, a, stored[0].value.Synced)
 	}
 	if err != nil {
 		return service.Changed{}, err
 	}
-	total := stored[slices.Index(epochs, chain.of(a.Epoch))].value
+	own := slices.Index(epochs, chain.of(a.Epoch))
+	total := stored[own].value
 	var no *service.Refusal
-	if len(chain.foreign) > 0 {
+	if record.Thaw {
+		stored = stored[:own+1]
+	} else if len(chain.foreign) > 0 {
 		no = &service.Refusal{Message: "an earlier epoch does not list this coordinator; ask another"}
 	}
 	for _, one := range stored {
@@ -126,7 +130,7 @@ func (e *Epochs) Store(ctx context.Context, record *freeze.Record, seen freeze.S
 }
 
 // storeIn asks every cell of some epochs at once, and gives an outcome for each epoch.
-func storeIn(ctx context.Context, epochs []*epoch, record *freeze.Record, seen freeze.Seen, a service.Approval, taken freeze.Signatures,
+func storeIn(ctx context.Context, epochs []*epoch, record *freeze.Record, a service.Approval, taken freeze.Signatures,
 ) ([]outcome[service.Changed], error) {
 	var cells []*cell
 	var epochOf []int
@@ -139,7 +143,7 @@ func storeIn(ctx context.Context, epochs []*epoch, record *freeze.Record, seen f
 	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[service.Changed])) {
 		call := step(ctx, a, 1)
 		call.Taken = taken
-		c.storeFreeze(record, seen, call, cells, answer)
+		c.storeFreeze(record, call, cells, answer)
 	})
 	for i, one := range got {
 		total := &all[epochOf[i]]
@@ -168,9 +172,9 @@ func (e *Epochs) syncNote(ctx context.Context) {
 }
 
 // storeFreeze is a step.
-func (c *cell) storeFreeze(record *freeze.Record, seen freeze.Seen, call *freezing.Call, served []*cell, answer func(outcome[service.Changed])) {
+func (c *cell) storeFreeze(record *freeze.Record, call *freezing.Call, served []*cell, answer func(outcome[service.Changed])) {
 	relay := c.machine.Relay()
-	c.machine.Freezing().Store(record, seen, call, func(result service.Changed, no *service.Refusal) {
+	c.machine.Freezing().Store(record, call, func(result service.Changed, no *service.Refusal) {
 		m := relay.History().InForce()
 		if m.Cell(c.number) == nil && len(relay.Parties()) < m.Threshold { // it was removed, so its twins answer for it
 			result = service.Changed{Withstands: ident.MaxParties}

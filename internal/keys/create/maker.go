@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -96,7 +95,7 @@ type Responder func(wire.RunReply)
 // Refuse answers with a verdict and its reason.
 func (r Responder) Refuse(v wire.KeyVerdict, why error) {
 	detail := why.Error()
-	r(wire.RunReply{Verdict: v, Detail: strings.ToValidUTF8(detail[:min(len(detail), wire.MaxDetail)], "")})
+	r(wire.RunReply{Verdict: v, Detail: wire.Clip(detail)})
 }
 
 // Having returns a callback for [store.Store.Look], which has the step tried again later if the party did not look.

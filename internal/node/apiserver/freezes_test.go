@@ -65,9 +65,9 @@ func (s *slowParties) Certify(_ context.Context, ch freeze.Change, _ service.App
 	return &freeze.Record{Change: ch}, nil
 }
 
-func (s *slowParties) Store(_ context.Context, r *freeze.Record, seen freeze.Seen, _ service.Approval) (service.Changed, error) {
+func (s *slowParties) Store(_ context.Context, r *freeze.Record, _ service.Approval) (service.Changed, error) {
 	time.Sleep(slowTrip)
-	if _, late := seen.Outdated(freeze.States{s.held()}); late || !s.merge(r.State(0)) {
+	if !s.merge(r.State(0)) {
 		return service.Changed{}, &service.Refusal{Code: service.Retry}
 	}
 	return service.Changed{}, nil

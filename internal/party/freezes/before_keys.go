@@ -32,7 +32,7 @@ func (h *held) release() {
 // Head is where the party's log ends.
 func (k *Keeper) Head() ident.Edition { return k.log.head }
 
-// Behind reports whether the party lacks the logs of t-1 peers that it is still linked to.
+// Behind reports whether the party's log lacks those of t-1 peers that it is still linked to.
 func (k *Keeper) Behind() bool {
 	heard := ident.PartySet(0).With(k.cfg.Self.Party)
 	for _, s := range k.sources {
@@ -40,12 +40,12 @@ func (k *Keeper) Behind() bool {
 			heard = heard.With(s.Party)
 		}
 	}
-	return heard.Len() < k.cfg.Cluster.Threshold
+	return heard.Len() < k.cfg.Cluster.Threshold || len(k.unwritten) > 0
 }
 
 // After calls then once the party has synced another's log as far as head. It does not if the link is lost, or too much waits.
 func (k *Keeper) After(from ident.Peer, head ident.Edition, then func()) {
-	if head.Version == 0 || head == *k.cursor(from) {
+	if head.Version == 0 || head == *k.cursor(from) && len(k.unwritten) == 0 {
 		then()
 		return
 	}

@@ -34,7 +34,7 @@ func (k *Keeper) steady() func() bool {
 }
 
 func (k *Keeper) compactionDue() bool {
-	return k.log.size >= max(2*k.sifted, leastCompacted) && !k.saving && k.remains == nil && k.CaughtUp()
+	return k.log.size >= max(2*k.sifted, leastCompacted) && !k.saving && k.remains == nil && len(k.unwritten) == 0 && k.CaughtUp()
 }
 
 // compact is a turn of the intake.

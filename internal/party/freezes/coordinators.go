@@ -1,6 +1,7 @@
 package freezes
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -17,7 +18,7 @@ const (
 	// readersAtOnce is a quota of its own, so that copying crowds out no owner's call.
 	readersAtOnce = 4
 	// namesKept is more than a coordinator's memo has records.
-	namesKept = 1 << 15
+	namesKept = 2 * wire.MaxFreezeNames
 )
 
 type coordinators struct {
@@ -52,10 +53,19 @@ func (k *Keeper) openCoordinators() {
 	}
 }
 
-// Read reports whether the party has had all of a coordinator's log, as it was at some time since their link came up.
-func (k *Keeper) Read(coordinator ident.Peer) bool {
-	k.followEpochs()
-	return k.reader.Level(coordinator)
+var errUnread = errors.New("it is copying the freezes that this coordinator has kept")
+
+// Unread is nil once the party has had all of a coordinator's log, as it was at some time since their link came up.
+func (k *Keeper) Unread(coordinator ident.Peer) error {
+	if k.followEpochs(); k.reader.Level(coordinator) {
+		return nil
+	}
+	return cmp.Or(k.unwritable(), k.unsure(), errUnread)
+}
+
+// Level reports whether the party has all that its peers and a coordinator could give it.
+func (k *Keeper) Level(coordinator ident.Peer) bool {
+	return k.levelWithPeers() && k.Unread(coordinator) == nil
 }
 
 // takeKnown leaves out the records of an epoch that the party has not heard of, such as a rival successor.

@@ -28,7 +28,7 @@ func (c *cell) tell(n *node, memo *facts.Memo) (calls int) {
 	_, head := memo.Freezes()
 	h := hosttest.New(1)
 	n.Receive(coordinator, &wire.Listing{Freezes: head})
-	for ; !n.Read(coordinator); calls++ {
+	for ; n.Unread(coordinator) != nil; calls++ {
 		if n.Tick(); calls == 10 {
 			c.t.Fatal("it never has the whole log")
 		}

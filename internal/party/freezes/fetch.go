@@ -52,7 +52,7 @@ type source struct {
 	wait, askAt time.Duration
 }
 
-// cursor is the place in another node's log up to which this one has synced everything.
+// cursor is the place in another node's log up to which this one has everything. It is saved once that is synced.
 type cursor struct {
 	party ident.Peer
 	place ident.Edition
@@ -60,12 +60,21 @@ type cursor struct {
 
 // CaughtUp reports whether the party may sign. It must have all that t-1 peers have listed
 // since it started. In a new cell those have nothing, so it also waits for a twin that is ahead.
-func (k *Keeper) CaughtUp() bool {
+func (k *Keeper) CaughtUp() bool { return k.levelWithPeers() && k.lost() == nil }
+
+func (k *Keeper) levelWithPeers() bool {
 	return k.levelPeers >= k.cfg.Cluster.Threshold-1 && !slices.ContainsFunc(k.sources, func(s *source) bool { return s.ahead }) && k.passedOver() == nil && k.unsure() == nil
 }
 
 // Hindrance says why the party has not caught up.
-func (k *Keeper) Hindrance() error { return cmp.Or(k.unsure(), k.passedOver(), errBehind) }
+func (k *Keeper) Hindrance() error { return cmp.Or(k.unsure(), k.passedOver(), k.lost(), errBehind) }
+
+func (k *Keeper) lost() error {
+	if k.cfg.Lost == nil {
+		return nil
+	}
+	return k.cfg.Lost(k.Table.Weight())
+}
 
 // LinkDown forgets a peer.
 func (k *Keeper) LinkDown(peer ident.Peer) {
@@ -167,7 +176,10 @@ func (k *Keeper) takePage(from ident.Peer, page *wire.FreezeReply) {
 			k.ask(s)
 			return
 		}
-		k.noteLevel(s)
+		if k.noteLevel(s); len(k.unwritten) > 0 {
+			s.askAt = k.cfg.Host.Now() + firstWait
+			return
+		}
 		s.held.release()
 	})
 }
@@ -218,7 +230,7 @@ func openCursors(box *seal.Box, sealed []byte) (saved savedCursors) {
 }
 
 func (k *Keeper) saveCursors() {
-	if !k.unsaved || k.saving || k.remains != nil || !k.CaughtUp() || k.cfg.Host.Now() < k.saveAfter {
+	if !k.unsaved || k.saving || k.remains != nil || len(k.unwritten) > 0 || !k.CaughtUp() || k.cfg.Host.Now() < k.saveAfter {
 		return
 	}
 	k.unsaved = false

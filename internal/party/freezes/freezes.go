@@ -3,7 +3,7 @@
 // fetches those that its peers and twins have (fetch.go), even if its cell was removed (cells.go),
 // and those that coordinators have kept (coordinators.go).
 //
-// The table that signing reads has just what the log has synced.
+// The table that signing reads has what the log has synced, and what the disk has refused. Only the first is acknowledged (rule 43).
 //
 // The files, in a party's data directory:
 //
@@ -48,6 +48,9 @@ type Config struct {
 	// Cramped, unless nil, reports whether a longer log would take the disk space that signing needs.
 	Cramped func() bool
 
+	// Lost, unless nil, is an error while the party should wait for freezes that a table of that weight lacks.
+	Lost func(weight uint64) error
+
 	// Gate is nil while the party's policies may be old ones.
 	Gate func() *policy.Gate
 	// Revision is the latest of the party's own epoch, and SyncedRevision the number of the latest on its disk.
@@ -89,7 +92,6 @@ type Keeper struct {
 	compacting
 	serving
 	pacing
-	levelling
 	membership
 	coordinators
 }
@@ -146,7 +148,7 @@ func (k *Keeper) Tick() {
 }
 
 // Synced reports whether the table has nothing that a power cut could take from the log.
-func (k *Keeper) Synced() bool { return !k.log.unsynced }
+func (k *Keeper) Synced() bool { return !k.log.unsynced && len(k.unwritten) == 0 }
 
 // Memory is the most that the freezes take.
 func (k *Keeper) Memory() int64 { return min(k.Table.Memory(), k.cfg.Memory) }

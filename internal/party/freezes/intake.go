@@ -13,12 +13,17 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
+// unwrittenShare is the part of the table's memory for encoded records that wait for the disk. Decoded, each takes a few times more.
+const unwrittenShare = 16
+
 var errUncertified = errors.New("a record lacks the certificate of an epoch that it knows")
 
 // intake is the one writer of log and table. It takes all that waits as one round, with one sync.
 type intake struct {
 	waiting []*arrival
 	busy    bool
+	// unwritten is the records that the table has and the disk has refused. Every write begins with them.
+	unwritten []news
 
 	summing []func(ident.Digest, error)
 	sum     *ident.Digest // of the table as it is, or nil
@@ -34,13 +39,13 @@ type arrival struct {
 	err     error
 }
 
-// take calls done with nil once the disk and the table have all that the records say.
+// take calls done with nil once the table has all that the records say. So has the disk, unless k.unwritten has them.
 func (k *Keeper) take(records [][]byte, done func(error)) {
 	k.waiting = append(k.waiting, &arrival{records: records, done: done})
 	k.work()
 }
 
-// keep is take, and also syncs what the log had at the start. Catching up does not wait for that, or a failing disk would hold it up.
+// keep is take, and fails unless all of the table is synced. Catching up does not wait for that, or a failing disk would hold it up.
 func (k *Keeper) keep(records [][]byte, done func(error)) {
 	k.waiting = append(k.waiting, &arrival{records: records, durable: true, done: done})
 	k.work()
@@ -118,15 +123,15 @@ type round struct {
 	latest   *manifest.Manifest
 
 	// The records that the table lacks.
-	taken   map[ident.Digest]bool
-	news    []news
-	encoded [][]byte
+	taken map[ident.Digest]bool
+	news  []news
 }
 
 type news struct {
 	freeze.Record
-	id    ident.Digest
-	thaws ident.Digest // that the targets of a freeze had just before it
+	encoded []byte
+	id      ident.Digest
+	thaws   ident.Digest // that the targets of a freeze had just before it
 }
 
 func (r *round) durable() bool {
@@ -158,58 +163,79 @@ func (r *round) checkOne(table *Table, encoded []byte) error {
 		return errUncertified
 	}
 	r.taken[id] = true
-	r.news = append(r.news, news{Record: record, id: id})
-	r.encoded = append(r.encoded, encoded)
+	r.news = append(r.news, news{Record: record, encoded: encoded, id: id})
 	return nil
 }
 
+// write obeys a round's records whether or not the disk takes them, as long as it can hold them until it does (rule 33).
 func (k *Keeper) write(r *round) {
-	if len(r.encoded) == 0 && (!k.log.unsynced || !r.durable()) {
-		k.endRound(r, nil)
+	if len(r.news) == 0 && (k.Synced() && k.writeErr == nil || !r.durable()) {
+		k.endRound(r, nil, nil)
 		return
 	}
 	k.sum = nil
 	if slices.ContainsFunc(r.news, k.mustCarry) {
 		k.carryAgain()
 	}
-	written, logged := k.log, k.logged()
+	written, logged, all := k.log, k.logged(), slices.Concat(k.unwritten, r.news)
+	encoded, bytes := make([][]byte, len(all)), 0
+	for i, n := range all {
+		encoded[i], bytes = n.encoded, bytes+len(n.encoded)
+	}
+	holds := int64(bytes) <= k.cfg.Memory/unwrittenShare
 	var err error
 	var whole bool
 	k.cfg.Host.Work(host.IO, func() {
-		err = written.append(r.encoded)
-		for i := 0; i < len(r.news) && err == nil; i++ {
+		err = written.append(encoded)
+		for i := 0; i < len(r.news) && (err == nil || holds); i++ {
 			n := &r.news[i]
 			if !n.Thaw && k.Table.Lacks(&n.Change) {
 				n.thaws = thawsOf(k.Table.States(&n.Query))
 			}
-			if k.Table.Apply(&n.Change); logged != k.Table {
-				logged.Apply(&n.Change)
-			}
+			k.Table.Apply(&n.Change)
+		}
+		for i := 0; i < len(all) && err == nil && logged != k.Table; i++ {
+			logged.Apply(&all[i].Change)
 		}
 		whole = k.coveredBy(logged)
 	}, func() {
-		if k.writeErr = err; err != nil {
+		if err != nil && k.writeErr == nil {
 			k.cfg.Host.Log().Error("freezes cannot be written", "err", err)
-			k.endRound(r, fmt.Errorf("it cannot write to its disk: %w", err))
+		}
+		switch k.writeErr = err; {
+		case err == nil:
+			if k.log, k.unwritten, k.unsaved = written, nil, true; whole {
+				k.remains = nil
+			}
+			k.announce() // before any acknowledgement, so that no later listing lacks the change
+		case holds:
+			k.unwritten = all
+		default:
+			k.endRound(r, k.unwritable(), nil)
 			return
 		}
-		if k.log = written; whole {
-			k.remains = nil
-		}
-		k.unsaved = true
 		for i := range r.news {
 			k.auditAgain(&r.news[i])
 		}
-		k.announce() // before any acknowledgement, so that no later listing lacks the change
-		k.endRound(r, nil)
+		k.endRound(r, nil, k.unwritable())
 	})
 }
 
-func (k *Keeper) endRound(r *round, err error) {
+func (k *Keeper) unwritable() error {
+	if k.writeErr == nil {
+		return nil
+	}
+	return fmt.Errorf("it cannot write freezes to its disk: %w", k.writeErr)
+}
+
+func (k *Keeper) endRound(r *round, err, unsynced error) {
 	for _, a := range r.arrivals {
 		failure := cmp.Or(a.err, err, k.Table.Err())
 		for i := 0; i < len(a.records) && failure == nil; i++ {
 			k.covered.add(a.records[i])
+		}
+		if a.durable {
+			failure = cmp.Or(failure, unsynced)
 		}
 		a.done(failure)
 	}

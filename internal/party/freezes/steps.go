@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -50,8 +49,7 @@ type carriage struct {
 type replier func(wire.FreezeReply)
 
 func (reply replier) refuse(v wire.FreezeVerdict, why error) {
-	detail := why.Error()
-	reply(wire.FreezeReply{Verdict: v, Detail: strings.ToValidUTF8(detail[:min(len(detail), wire.MaxDetail)], "")})
+	reply(wire.FreezeReply{Verdict: v, Detail: wire.Clip(why.Error())})
 }
 
 // with gives an answer once something has succeeded, or else says to ask again.
@@ -85,11 +83,9 @@ func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
 	case m.Step == wire.FreezeFetch && from.IsParty():
 		k.give(m, reply)
 	case m.Step == wire.FreezeStore && from.IsParty():
-		k.take(m.Records, reply.with(wire.FreezeReply{}))
+		k.keep(m.Records, reply.with(wire.FreezeReply{}))
 	case k.cfg.Gate() == nil:
 		reply.refuse(wire.FreezeLater, errNoGate)
-	case m.Step == wire.FreezeStore && len(m.Request) > 0:
-		k.storeUnlessLate(m, reply)
 	case m.Step == wire.FreezeStore:
 		k.store(m, reply)
 	case !k.CaughtUp():

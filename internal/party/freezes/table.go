@@ -163,6 +163,9 @@ func (k *Keeper) rebuild() {
 	k.cfg.Host.Work(host.IO, func() {
 		t = newTable(&k.cfg, tableDir)
 		_, err = left.load(t.Apply)
+		for i := range k.unwritten {
+			t.Apply(&k.unwritten[i].Change)
+		}
 	}, func() {
 		k.busy, k.rebuildAt = false, k.cfg.Host.Now()+checkEvery
 		if cmp.Or(err, t.Err()) == nil {

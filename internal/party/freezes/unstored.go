@@ -69,9 +69,7 @@ func Behind(peers ...int) []status.Gap {
 }
 
 // Refresh passes done whether the party has synced the logs of t-1 peers as they were after the call, and so every change that was done by then.
-func (k *Keeper) Refresh(done func(level bool)) { k.refreshWithin(refreshWait, done) }
-
-func (k *Keeper) refreshWithin(wait time.Duration, done func(level bool)) {
+func (k *Keeper) Refresh(done func(level bool)) {
 	var level ident.PartySet
 	end := func(level bool) {
 		done(level)
@@ -87,7 +85,7 @@ func (k *Keeper) refreshWithin(wait time.Duration, done func(level bool)) {
 			}
 		})
 	}
-	k.cfg.Host.After(wait, func() { end(false) })
+	k.cfg.Host.After(refreshWait, func() { end(false) })
 }
 
 // logged is what the log has.
@@ -98,14 +96,13 @@ func (k *Keeper) check() {
 		return
 	}
 	k.rereading = true
-	synced, failed := k.log, k.writeErr != nil
-	steady := k.steady()
+	if k.writeErr != nil { // no other write may come to show that the fault is over
+		k.keep(nil, func(error) {})
+	}
+	synced, steady := k.log, k.steady()
 	var sound int
-	var readErr, writeErr error
+	var readErr error
 	k.cfg.Host.Work(host.IO, func() {
-		if failed { // no other write may come to show that the fault is over
-			writeErr = synced.disk.Append(logName, nil, true)
-		}
 		_, readErr = new(pages.Reader).Scan(synced.disk, synced.file, synced.size, 0, func(int64, []byte) error {
 			sound++
 			return nil
@@ -113,9 +110,6 @@ func (k *Keeper) check() {
 	}, func() {
 		k.rereading = false
 		k.checkAt = k.cfg.Host.Now() + checkEvery*time.Duration(1+synced.size/checkBytes)
-		if failed {
-			k.writeErr = writeErr
-		}
 		if !steady() {
 			k.damaged = k.damaged || !k.busy && k.rewrites%2 == 1 // neither compacting nor loading it has worked
 			return

@@ -1,6 +1,7 @@
 package facts
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"maps"
@@ -64,7 +65,7 @@ func (m *Memo) Answer(h host.Host, from ident.Peer, message wire.Message) bool {
 	}
 	f, reply := m.log(), &wire.FreezeReply{Ticket: call.Ticket}
 	if call.Step == wire.FreezeNames {
-		f.list(call.After, reply)
+		f.list(call, reply)
 	}
 	for _, name := range call.Records {
 		if record, found := f.byName.Load(string(name)); found {
@@ -76,12 +77,15 @@ func (m *Memo) Answer(h host.Host, from ident.Peer, message wire.Message) bool {
 }
 
 // list gives the names after a place, or the first ones if the log has no such place.
-func (f freezes) list(after ident.Edition, page *wire.FreezeReply) {
-	from := 0
+func (f freezes) list(call *wire.FreezeCall, page *wire.FreezeReply) {
+	after, from, most := call.After, 0, wire.MaxFreezeRecords
+	if call.Waiting {
+		most = wire.MaxFreezeNames
+	}
 	if n := after.Version; n > 0 && n <= uint64(len(f.places)) && f.places[n-1] == after {
 		from = int(n)
 	}
-	to := min(from+wire.MaxFreezeRecords, len(f.records))
+	to := min(from+most, len(f.records))
 	for _, record := range f.records[from:to] {
 		page.Records = append(page.Records, []byte(wire.RecordName(record)))
 	}
@@ -133,33 +137,39 @@ func (f *freezes) take(encoded []byte, change *freeze.Change) {
 	f.bytes += len(encoded)
 }
 
-// pruned drops the records that later ones have ended, and then the oldest of the largest groups.
+// pruned drops the records that later ones have ended, and then the oldest of the largest groups. Their marks say
+// which those are, since the log of any party may bring back what was dropped, after what no backup has yet.
 func (f *freezes) pruned() freezes {
+	type held struct {
+		freeze.Record
+		encoded []byte
+		newest  freeze.Mark
+	}
+	var inForce []*held
 	sizes := map[string]int{}
-	f.eachInForce(func(encoded []byte, r *freeze.Record) { sizes[r.Group] += len(encoded) })
-	most := fairShare(slices.Sorted(maps.Values(sizes)), MaxBytes*3/4)
-	rest := newFreezes()
-	f.eachInForce(func(encoded []byte, r *freeze.Record) {
-		if sizes[r.Group] > most {
-			sizes[r.Group] -= len(encoded)
-		} else {
-			rest.take(encoded, &r.Change)
-		}
-	})
-	return rest
-}
-
-func (f *freezes) eachInForce(visit func([]byte, *freeze.Record)) {
 	for _, encoded := range f.records {
-		var r freeze.Record
+		r := &held{encoded: encoded}
 		_ = codec.Decode(encoded, r.Fields) // as it did when it came
-		for i, held := range f.table.States(&r.Query) {
-			if r.State(i) == held {
-				visit(encoded, &r)
-				break
+		for i, state := range f.table.States(&r.Query) {
+			if r.State(i) == state && state.Mark.After(r.newest) {
+				r.newest = state.Mark
 			}
 		}
+		if r.newest != (freeze.Mark{}) {
+			inForce, sizes[r.Group] = append(inForce, r), sizes[r.Group]+len(encoded)
+		}
 	}
+	slices.SortStableFunc(inForce, func(a, b *held) int { return bytes.Compare(a.newest[:], b.newest[:]) })
+	most := fairShare(slices.Sorted(maps.Values(sizes)), MaxBytes*3/4)
+	rest := newFreezes()
+	for _, r := range inForce {
+		if sizes[r.Group] > most {
+			sizes[r.Group] -= len(r.encoded)
+		} else {
+			rest.take(r.encoded, &r.Change)
+		}
+	}
+	return rest
 }
 
 // fairShare is the most that any one of some rising sizes may keep, for them all to fit.

@@ -141,9 +141,9 @@ func (r *Reader) prepare(l *link) bool {
 	}
 	switch r.sift(l); {
 	case len(l.wanted) > 0 && (r.MayCopy == nil || r.MayCopy()):
-		l.call = &wire.FreezeCall{Step: wire.FreezeCopy, After: l.cursor, Records: slices.Clone(l.wanted)}
+		l.call = &wire.FreezeCall{Step: wire.FreezeCopy, After: l.cursor, Records: slices.Clone(l.wanted[:min(len(l.wanted), wire.MaxFreezeRecords)])}
 	case len(l.wanted) == 0 && l.behind():
-		l.call = &wire.FreezeCall{Step: wire.FreezeNames, After: l.cursor}
+		l.call = &wire.FreezeCall{Step: wire.FreezeNames, After: l.cursor, Waiting: r.Hurried && !l.level}
 	default:
 		return false
 	}

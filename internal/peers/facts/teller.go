@@ -22,6 +22,7 @@ type Teller struct {
 	host   host.Host
 	memo   *Memo
 	reader Reader
+	places map[ident.Peer]ident.Edition // in each party's log, which outlast its links
 
 	cell     ident.Cell
 	progress progress
@@ -37,7 +38,7 @@ type Teller struct {
 
 // NewTeller returns one with no links.
 func NewTeller(h host.Host, m *manifest.Manifest, cell ident.Cell, memo *Memo) *Teller {
-	t := &Teller{host: h, memo: memo, cell: cell}
+	t := &Teller{host: h, memo: memo, cell: cell, places: map[ident.Peer]ident.Edition{}}
 	note := func() {
 		if memo.AddFiles(t.History().Files(), t.All()); t.Source() != nil {
 			memo.AddFiles([]*manifest.Manifest{t.Source()}, t.Earlier())
@@ -45,7 +46,7 @@ func NewTeller(h host.Host, m *manifest.Manifest, cell ident.Cell, memo *Memo) *
 	}
 	t.Relay = relay.New(h, m, func(*policy.Signed) { note() })
 	t.Revised = note
-	t.reader = Reader{Host: h, Has: memo.has, Take: t.take}
+	t.reader = Reader{Host: h, Has: memo.has, Take: t.take, Passed: func(peer ident.Peer, place ident.Edition) { t.places[peer.Identity()] = place }}
 	t.Tick()
 	return t
 }
@@ -111,7 +112,7 @@ func (t *Teller) LinkDown(peer ident.Peer) {
 func (t *Teller) Receive(from ident.Peer, message wire.Message) bool {
 	switch m := message.(type) {
 	case *wire.Listing:
-		t.reader.Listed(from, m.Freezes, ident.Edition{})
+		t.reader.Listed(from, m.Freezes, t.places[from.Identity()])
 	case *wire.FreezeReply:
 		return t.reader.Receive(from, m)
 	}

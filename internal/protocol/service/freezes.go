@@ -15,8 +15,7 @@ type Freezer interface {
 	// Certify returns the change with t parties' signatures. It has no effect yet.
 	Certify(ctx context.Context, ch freeze.Change, a Approval) (*freeze.Record, error)
 	// Store returns once enough parties of every cell obey the change. After Retry, it may hold in some cells.
-	// A party that finds seen outdated does not take the record.
-	Store(ctx context.Context, r *freeze.Record, seen freeze.Seen, a Approval) (Changed, error)
+	Store(ctx context.Context, r *freeze.Record, a Approval) (Changed, error)
 }
 
 type beganKey struct{}

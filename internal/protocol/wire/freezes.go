@@ -19,8 +19,8 @@ func init() {
 	register[FreezeReply](true)
 }
 
-// MaxFreezeRecords is the most in one message.
-const MaxFreezeRecords = 256
+// The most in one message. MaxFreezeNames is more than a coordinator's memo has records.
+const MaxFreezeRecords, MaxFreezeNames = 256, 1 << 14
 
 // FreezeStep is what a FreezeCall asks for.
 type FreezeStep uint8
@@ -29,7 +29,7 @@ type FreezeStep uint8
 const (
 	FreezeRead        FreezeStep = iota // Client, Tag and Request; States
 	FreezeCertify                       // the same; Signature
-	FreezeStore                         // Records, and for a single one maybe Request and Taken; for a single one, Signature
+	FreezeStore                         // Records, and for a single one maybe Taken; for a single one, Signature
 	FreezeFetch                         // After; Records, Last and More
 	FreezeSum                           // nothing; Digest and Signature
 	FreezeCarried                       // the Party of a successor, with its sum's Digest and Signature; nothing
@@ -64,10 +64,11 @@ type FreezeCall struct {
 
 	Client  ident.Client
 	Tag     ident.Tag
-	Request []byte // a freeze.Query, a freeze.Change or a freeze.Seen
+	Request []byte // a freeze.Query or a freeze.Change
 	Records [][]byte
 	Taken   []freeze.Signature // by party of a successor: that it has synced the one record
 	After   ident.Edition      // a place in the party's log, or zero for its start
+	Waiting bool               // nothing is signed over the link until its log is read, so a page may have MaxFreezeNames
 
 	Party     ident.Party
 	Digest    ident.Digest
@@ -84,9 +85,10 @@ func (m *FreezeCall) Fields(c *codec.Codec) {
 	c.Fixed(m.Client[:])
 	c.Fixed(m.Tag[:])
 	c.Bytes(&m.Request, freeze.MaxBytes)
-	freezeRecords(c, &m.Records)
+	freezeRecords(c, &m.Records, MaxFreezeRecords)
 	codec.List(c, &m.Taken, ident.MaxParties, func(s *freeze.Signature, c *codec.Codec) { c.Fixed(s[:]) })
 	m.After.Fields(c)
+	c.Bool(&m.Waiting)
 	codec.Uint(c, &m.Party)
 	c.Fixed(m.Digest[:])
 	c.Fixed(m.Signature[:])
@@ -107,8 +109,8 @@ func (m *FreezeCall) Cost() int {
 	return cost
 }
 
-func freezeRecords(c *codec.Codec, records *[][]byte) {
-	codec.List(c, records, MaxFreezeRecords, func(r *[]byte, c *codec.Codec) { c.Bytes(r, freeze.MaxBytes) })
+func freezeRecords(c *codec.Codec, records *[][]byte, most int) {
+	codec.List(c, records, most, func(r *[]byte, c *codec.Codec) { c.Bytes(r, freeze.MaxBytes) })
 }
 
 // FreezeVerdict is how a step ended.
@@ -150,7 +152,7 @@ func (m *FreezeReply) Fields(c *codec.Codec) {
 	codec.List(c, &m.Reasons, freeze.MaxItems, freeze.ReasonFields)
 	c.Fixed(m.Digest[:])
 	c.Fixed(m.Signature[:])
-	freezeRecords(c, &m.Records)
+	freezeRecords(c, &m.Records, MaxFreezeNames)
 	m.Last.Fields(c)
 	c.Bool(&m.More)
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"strings"
+
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
@@ -366,3 +368,6 @@ func (m *Fetched) Fields(c *codec.Codec) {
 	m.Freezes.Fields(c)
 	c.Bool(&m.Behind)
 }
+
+// Clip cuts text down to what a message's detail holds.
+func Clip(text string) string { return strings.ToValidUTF8(text[:min(len(text), MaxDetail)], "") }

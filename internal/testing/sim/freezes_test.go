@@ -37,7 +37,7 @@ func (w *world) freeze(via *process, target freeze.Target) (result service.Chang
 				done(service.Changed{}, why)
 				return
 			}
-			p.coordinator.Freezing().Store(r, nil, &consent, done)
+			p.coordinator.Freezing().Store(r, &consent, done)
 		})
 	})
 	w.require(w.runUntil(time.Second, func() bool { return answered }), "the freeze has no answer")

@@ -158,7 +158,7 @@ func (v visit) change(ctx context.Context, ch freeze.Change) (service.Changed, e
 	if err != nil {
 		return service.Changed{}, err
 	}
-	return v.Store(ctx, record, nil, v.approve(ch))
+	return v.Store(ctx, record, v.approve(ch))
 }
 
 func (s *saga) noteStopped(key ident.Key) {

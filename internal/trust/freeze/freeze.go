@@ -82,9 +82,6 @@ func (m Mark) next(nonce Nonce, at time.Time) (next Mark) {
 // After reports whether m wins over another mark of its target.
 func (m Mark) After(other Mark) bool { return bytes.Compare(m[:], other[:]) > 0 }
 
-// Outdates reports whether m is another mark than one that a caller has seen or planned, and has at least its rank.
-func (m Mark) Outdates(other Mark) bool { return m != other && m.rank() >= other.rank() }
-
 // State is a target's latest freeze, and whether a thaw has ended it.
 type State struct {
 	Mark   Mark

@@ -18,6 +18,6 @@ func (noFreezes) Certify(context.Context, freeze.Change, service.Approval) (*fre
 	return nil, no(service.Denied)
 }
 
-func (noFreezes) Store(context.Context, *freeze.Record, freeze.Seen, service.Approval) (service.Changed, error) {
+func (noFreezes) Store(context.Context, *freeze.Record, service.Approval) (service.Changed, error) {
 	return service.Changed{}, no(service.Denied)
 }

@@ -37,7 +37,7 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 	if len(r.Tags) == 0 {
 		meanwhile.Go(func() error {
 			for some := range slices.Chunk(freeze.Above(a.binding, q.Targets...), freeze.MaxItems) {
-				theirs, err := askPaid(ctx, a, freeze.Query{Group: q.Group, Targets: some}, nil, a.freezer.States)
+				theirs, err := askLiving(ctx, a, freeze.Query{Group: q.Group, Targets: some}, nil, a.freezer.States)
 				if err != nil {
 					return err
 				}
@@ -50,7 +50,7 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 			return nil
 		})
 	}
-	shown, err := askPaid(ctx, a, q, r.Tags, a.freezer.States)
+	shown, err := askLiving(ctx, a, q, r.Tags, a.freezer.States)
 	if err := cmp.Or(err, meanwhile.Wait()); err != nil {
 		return nil, err
 	}
@@ -76,36 +76,62 @@ func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool)
 	if err != nil {
 		return nil, err
 	}
-	for i, t := range q.Targets {
-		if trunk := a.binding.Trunk(t.Path); trunk != t.Path && !thaw {
-			return nil, refusal.Invalid("keys", "key %d: a freeze of an output would leave its script paths open; leave out the path's ending, %q", i, t.Path[len(trunk):])
+	change := freeze.Change{Query: q, Thaw: thaw, Reason: r.GetReason()}
+	if thaw || len(r.Tags) > 0 { // a gateway never chooses a thaw's marks: it may have been sent, and given up, before the freeze that now holds
+		if change.Marks, err = marksOf(r, thaw); err != nil {
+			return nil, err
 		}
 	}
-	change, seen := freeze.Change{Query: q, Thaw: thaw}, freeze.Seen(nil)
-	if thaw || len(r.Tags) > 0 { // a gateway never chooses a thaw's marks: it may have been sent, and given up, before the freeze that now holds
-		change.Marks, err = marksOf(r, thaw)
-	} else {
-		change, seen, err = a.bearersFreeze(ctx, r, q)
+	for i, t := range q.Targets {
+		switch ending := t.Path[len(a.binding.Trunk(t.Path)):]; {
+		case ending == "":
+		case !thaw:
+			return nil, refusal.Invalid("keys", "key %d: a freeze of an output would leave its script paths open; leave out the path's ending, %q", i, ending)
+		case change.Marks[i] == freeze.Mark{}:
+			return nil, refusal.Invalid("keys", "key %d: an output is frozen and thawed by its path; leave out the ending, %q", i, ending)
+		}
 	}
-	if err != nil {
-		return nil, err
+	if change.Marks == nil {
+		if change.Marks, err = a.bearersMarks(ctx, r, q); err != nil {
+			return nil, err
+		}
 	}
-	change.Reason = r.GetReason()
-	record, err := askPaid(ctx, a, change, r.Tags, a.freezer.Certify)
-	if err != nil {
-		return nil, err
+	ask := askLiving[freeze.Change, *freeze.Record]
+	if thaw {
+		ask = askPaid
 	}
-	done, err := askPaid(ctx, a, change, r.Tags, func(ctx context.Context, _ freeze.Change, by service.Approval) (service.Changed, error) {
-		return a.freezer.Store(ctx, record, seen, by)
+	var approved service.Approval
+	record, err := ask(ctx, a, change, r.Tags, func(ctx context.Context, change freeze.Change, by service.Approval) (*freeze.Record, error) {
+		approved = by
+		return a.freezer.Certify(ctx, change, by)
 	})
 	if err != nil {
 		return nil, err
+	}
+	done, err := a.freezer.Store(ctx, record, approved)
+	if err != nil {
+		return nil, refusal.Of(err)
 	}
 	reply := &pb.FreezeResponse{Withstands: uint32(done.Withstands), Receipts: vouchersFor(r, &done.Synced)}
 	for _, mark := range record.Marks {
 		reply.Marks = append(reply.Marks, mark[:])
 	}
 	return reply, nil
+}
+
+// askLiving is askPaid, but after a retry it goes on to each earlier epoch that may still sign, since an owner must be able
+// to stop that (rule 43). Tags fit only one epoch. An earlier one's refusal is never the answer, since it may be out of date.
+func askLiving[Request keyRequest, Reply any](ctx context.Context, a *API, r Request, tags []byte,
+	call func(context.Context, Request, service.Approval) (Reply, error),
+) (Reply, error) {
+	epochs := a.manifest.Load().keysOf(admission.PassOf(ctx).Client).Signing()
+	reply, err := askIn(ctx, a, epochs[0], r, tags, call)
+	for i := 1; i < len(epochs) && err != nil && refusal.Of(err).Has(service.Retry); i++ {
+		if reply, err := askIn(ctx, a, epochs[i], r, tags, call); err == nil {
+			return reply, nil
+		}
+	}
+	return reply, err
 }
 
 // vouchersFor gives none to a bearer, which trusts its gateway.
@@ -121,15 +147,11 @@ func vouchersFor(r *pb.FreezeRequest, all *freeze.Signatures) (vouchers []*pb.Vo
 
 const markBytes = len(freeze.Mark{})
 
-func badMark(i int) error {
-	return refusal.Invalid("keys", "key %d needs the mark of its freeze, the %d bytes that /v1/freeze and /v1/frozen give", i, markBytes)
-}
-
 // marksOf reads a thaw, or a freeze with tags.
 func marksOf(r *pb.FreezeRequest, thaw bool) (marks []freeze.Mark, _ error) {
 	for i, target := range r.Keys {
 		if len(target.Mark) != markBytes {
-			return nil, badMark(i)
+			return nil, refusal.Invalid("keys", "key %d needs the mark of its freeze, the %d bytes that /v1/freeze and /v1/frozen give", i, markBytes)
 		}
 		if marks = append(marks, freeze.Mark(target.Mark)); !thaw && marks[i] == (freeze.Mark{}) {
 			return nil, refusal.Invalid("keys", "key %d: with tags, a freeze needs a new mark, and zeros name none", i)
@@ -138,41 +160,30 @@ func marksOf(r *pb.FreezeRequest, thaw bool) (marks []freeze.Mark, _ error) {
 	return marks, nil
 }
 
-// bearersFreeze takes the request's next marks. Without those it chooses some, and also returns any marks that the bearer has seen.
-func (a *API) bearersFreeze(ctx context.Context, r *pb.FreezeRequest, q freeze.Query) (none freeze.Change, _ freeze.Seen, _ error) {
-	change, seen := freeze.Change{Query: q}, make(freeze.Seen, len(r.Keys))
-	named := slices.ContainsFunc(r.Keys, func(target *pb.FreezeTarget) bool { return len(target.NextMark) > 0 })
-	for i, target := range r.Keys {
-		switch {
-		case len(target.Mark) > 0 && len(target.Mark) != markBytes:
-			return none, nil, badMark(i)
-		case named && len(target.NextMark) != markBytes:
-			return none, nil, refusal.Invalid("keys", "key %d: give every key its next_mark, the %d bytes that /v1/frozen gives, or give none", i, markBytes)
-		case named:
-			change.Marks = append(change.Marks, freeze.Mark(target.NextMark))
-		default:
-			seen[i].Given = copy(seen[i].Mark[:], target.Mark) > 0
+// bearersMarks takes a freeze's next marks, or chooses some. With only the marks that its bearer has seen, a
+// request could not say whether it is a late copy of a freeze that was thawed, or another freeze.
+func (a *API) bearersMarks(ctx context.Context, r *pb.FreezeRequest, q freeze.Query) (marks []freeze.Mark, _ error) {
+	if slices.ContainsFunc(r.Keys, func(target *pb.FreezeTarget) bool { return len(target.NextMark)+len(target.Mark) > 0 }) {
+		for i, target := range r.Keys {
+			if len(target.NextMark) != markBytes {
+				return nil, refusal.Invalid("keys", "key %d: give every key its next_mark, the %d bytes that /v1/frozen gives, or give no mark of either kind", i, markBytes)
+			}
+			marks = append(marks, freeze.Mark(target.NextMark))
 		}
 	}
-	now, err := askPaid(ctx, a, q, nil, a.freezer.States)
+	now, err := askLiving(ctx, a, q, nil, a.freezer.States)
 	if err != nil {
-		return none, nil, err
+		return nil, err
 	}
-	for i, mark := range change.Marks {
+	for i, mark := range marks {
 		if !now.States[i].Admits(mark) {
-			return none, nil, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen or thawed since that next_mark, so this try froze nothing; get fresh ones from /v1/frozen", i))
+			return nil, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen or thawed since that next_mark, so this try froze nothing; get fresh ones from /v1/frozen", i))
 		}
 	}
-	if i, late := seen.Outdated(now.States); late {
-		return none, nil, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen and thawed since that mark, so nothing was frozen; leave the marks out to freeze in any case", i))
+	if marks == nil {
+		marks = q.Freezing(now.States, freeze.NewNonce(), service.Began(ctx)).Marks // so a try that was held up here loses to its repeat
 	}
-	if !named {
-		change = q.Freezing(now.States, freeze.NewNonce(), service.Began(ctx)) // so a try that was held up here loses to its repeat
-	}
-	if !slices.ContainsFunc(seen, func(s freeze.SeenMark) bool { return s.Given }) {
-		seen = nil
-	}
-	return change, seen, nil
+	return marks, nil
 }
 
 func chargeForTargets(p *admission.Pass, r *pb.FreezeRequest) *refusal.Refusal {
@@ -235,11 +246,14 @@ func (a *API) findTargets(ctx context.Context, r *pb.FreezeRequest, q *freeze.Qu
 	if len(places) == 0 {
 		return nil
 	}
-	findings, err := askPaid(ctx, a, search, nil, a.keys.FindAll)
-	for i, found := range findings {
-		if found.Refusal != nil {
-			return refusal.Of(found.Refusal)
+	findings, err := askLiving(ctx, a, search, nil, func(ctx context.Context, search service.FindKeys, by service.Approval) ([]service.Finding, error) {
+		findings, err := a.keys.FindAll(ctx, search, by)
+		if i := slices.IndexFunc(findings, func(f service.Finding) bool { return f.Refusal != nil }); i >= 0 {
+			return nil, findings[i].Refusal
 		}
+		return findings, err
+	})
+	for i, found := range findings {
 		q.Targets[places[i]].Key = found.Key.ID
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 // keyRequest is a request about keys, which a client approves.
@@ -45,12 +46,18 @@ func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Reque
 func askPaid[Request keyRequest, Reply any](ctx context.Context, a *API, r Request, tags []byte,
 	call func(context.Context, Request, service.Approval) (Reply, error),
 ) (Reply, error) {
+	return askIn(ctx, a, a.manifest.Load().keysOf(admission.PassOf(ctx).Client), r, tags, call)
+}
+
+// askIn is askPaid for one epoch.
+func askIn[Request keyRequest, Reply any](ctx context.Context, a *API, epoch *manifest.Manifest, r Request, tags []byte,
+	call func(context.Context, Request, service.Approval) (Reply, error),
+) (Reply, error) {
 	var none Reply
 	p := admission.PassOf(ctx)
 	if no := p.Covers(func() credential.Subject { return credential.KeyCall(r.Digest(a.origin), tags) }); no != nil {
 		return none, no
 	}
-	epoch := a.manifest.Load().keysOf(p.Client)
 	consent := service.Approval{Epoch: epoch.FirstCell, Client: p.Client, Unproven: !p.Proven}
 	if no := approve(&consent.Tags, epoch, p.Caller, tags, r.Digest); no != nil {
 		return none, no
