@@ -1,10 +1,14 @@
 package party
 
 import (
+	"bytes"
+	"cmp"
+
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -17,6 +21,12 @@ type earlier struct {
 	ended          bool   // the handover has, though the keys' store may need a moment to show that after a power cut
 	revoked        string // as in the status
 	reviewing, due bool   // a review is under way; another is due
+
+	// A party that started after the handover, in a new cell or on a new disk, cannot tell which grants are later ones. So until
+	// it has seen its operator change the policy, it drops from Carried what a twin's lacks, or those of t peers (rule 43).
+	own     *policy.Signed // as last reviewed
+	settled bool
+	heard   [ident.MaxParties + 1][]byte // by party, with a twin's under its own number
 }
 
 // earlierCopies is what earlierFile holds.
@@ -24,6 +34,7 @@ type earlierCopies struct {
 	ended   bool
 	carried []byte
 	held    [ident.MaxParties][]byte // party p's at index p-1
+	settled bool                     // which files of 0.8.0 lack
 }
 
 func (all *earlierCopies) fields(c *codec.Codec) {
@@ -32,6 +43,7 @@ func (all *earlierCopies) fields(c *codec.Codec) {
 	for i := range all.held {
 		c.Bytes(&all.held[i], wire.MaxMessage)
 	}
+	c.Bool(&all.settled)
 }
 
 // loadEarlier does without what is missing or damaged. With no carried policy, the present one counts as that.
@@ -46,9 +58,9 @@ func (p *Party) loadEarlier() {
 			_ = codec.Decode(text, copies.fields) // the party itself sealed it
 		}
 	}
-	ps.earlier.ended = copies.ended
+	ps.earlier.ended, ps.earlier.settled = copies.ended, copies.settled
 	ps.earlier.Revokers, ps.earlier.Carried = policy.Revokers(source.Cluster()), ps.Newest(p.self.Party)
-	if carried, err := policy.Parse(p.cfg.Manifest, p.self.Party, copies.carried); err == nil {
+	if carried, err := policy.ParseCarried(p.cfg.Manifest, p.self.Party, copies.carried); err == nil {
 		ps.earlier.Carried = carried
 	}
 	for party := range source.Cluster().Everyone().All() {
@@ -70,8 +82,7 @@ func (p *Party) adoptEarlier(signed *policy.Signed) {
 	}
 }
 
-// reviewEarlier follows a change to the earlier policies, the party's own or the manifest. The party's
-// own counts as carried until the handover ends, and later whenever the earlier ones allow all that it does.
+// reviewEarlier follows a change to the earlier policies, the party's own or the manifest. All of the party's own counts as carried until the handover ends.
 func (p *Party) reviewEarlier() {
 	ps, e := &p.policies, &p.policies.earlier
 	if p.keys == nil || e.Carried == nil { // it is starting, or obeys no earlier epoch
@@ -83,15 +94,39 @@ func (p *Party) reviewEarlier() {
 	} else if e.ended = e.ended || !p.keys.Unended(); !e.ended {
 		e.Carried = own
 	}
+	if e.ended && e.own != own && p.caughtUp() {
+		e.settled = true
+		p.tellCarried(ps.Parties()...) // some may still be copying keys
+	}
+	e.own = own
 	p.applyEarlier()
 	if e.due = e.reviewing; e.reviewing || source == nil {
 		return
 	}
 	e.reviewing = true
-	since, ever := e.Earlier, policy.Earlier{Held: e.Held, Revokers: e.Revokers}
-	var revoked, beyond error
-	p.host.Work(host.Background, func() { revoked, beyond = since.Upheld(own), ever.Upheld(own) }, func() {
-		if e.reviewing = false; e.due {
+	next, heard, settled := e.Earlier, e.heard, e.settled
+	var narrowed *policy.Signed
+	var revoked error
+	was, epoch := e.Carried, p.cfg.Manifest
+	p.host.Work(host.Background, func() {
+		if !settled {
+			narrowed = narrow(next, epoch, own.Party(), &heard)
+		}
+		next.Carried = cmp.Or(narrowed, next.Carried)
+		next.Carried = next.Follow(own, source.Threshold)
+		revoked = next.Upheld(own)
+	}, func() {
+		if e.reviewing = false; e.Carried == was && (e.ended || narrowed != nil) {
+			e.Carried, e.ended = next.Carried, true
+			if narrowed != nil {
+				e.settled, e.heard = true, [len(e.heard)][]byte{}
+				p.tellCarried(ps.Parties()...)
+			}
+			if !bytes.Equal(was.Bytes(), e.Carried.Bytes()) {
+				p.applyEarlier()
+			}
+		}
+		if e.due {
 			p.reviewEarlier()
 			return
 		}
@@ -99,18 +134,46 @@ func (p *Party) reviewEarlier() {
 			e.revoked = revoked.Error()
 			p.host.Log().Warn("the epoch before has revoked something that this party's policy allows; revoke it here too", "cause", revoked)
 		}
-		if beyond == nil && len(e.Held) == len(source.Parties) && e.Carried != nil && e.Carried != own {
-			e.Carried = own
-			p.applyEarlier()
-		}
 	})
+}
+
+// narrow is [policy.Earlier.Narrow], by the word of a party's twin or of t peers.
+func narrow(e policy.Earlier, epoch *manifest.Manifest, self ident.Party, heard *[ident.MaxParties + 1][]byte) *policy.Signed {
+	var twin, peers []*policy.Signed
+	for party := range epoch.Cluster().Everyone().All() {
+		switch carried, err := policy.ParseCarried(epoch, party, heard[party]); {
+		case err != nil || carried.Unreadable() != nil:
+		case party == self:
+			twin = append(twin, carried)
+		default:
+			peers = append(peers, carried)
+		}
+	}
+	return cmp.Or(e.Narrow(twin, 1), e.Narrow(peers, min(epoch.Threshold, len(epoch.Parties)-1)))
+}
+
+// tellCarried waits for the end of the handover, since all is carried until then.
+func (p *Party) tellCarried(to ...ident.Peer) {
+	e := &p.policies.earlier
+	for _, peer := range to {
+		if e.Carried != nil && e.ended && peer.IsParty() {
+			p.host.Send(peer, &wire.PolicyCopy{Signed: e.Carried.Bytes(), Carried: true})
+		}
+	}
+}
+
+func (p *Party) hearCarried(from ident.Peer, carried []byte) {
+	if e := &p.policies.earlier; e.Carried != nil && !e.settled && from.IsParty() && len(carried) <= policy.MaxBytes && !bytes.Equal(carried, e.heard[from.Party]) {
+		e.heard[from.Party] = bytes.Clone(carried)
+		p.reviewEarlier()
+	}
 }
 
 func (p *Party) applyEarlier() {
 	ps := &p.policies
 	ps.gate.Store(ps.gate.Load().After(ps.earlier.Earlier))
 	p.keep(&ps.earlier.keeping, earlierFile, func() snapshot {
-		copies := earlierCopies{ended: ps.earlier.ended}
+		copies := earlierCopies{ended: ps.earlier.ended, settled: ps.earlier.settled}
 		if ps.earlier.Carried != nil {
 			copies.carried = ps.earlier.Carried.Bytes()
 		}

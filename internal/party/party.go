@@ -157,6 +157,7 @@ func (p *Party) LinkUp(peer ident.Peer) {
 	p.keys.LinkUp(peer)
 	p.marks.LinkUp(peer)
 	p.policies.LinkUp(peer)
+	p.tellCarried(peer)
 	if peer.Cell == p.self.Cell && peer.Party != p.self.Party {
 		p.links.Up(peer)
 	}
@@ -181,6 +182,10 @@ func (p *Party) receive(from ident.Peer, m wire.Message) {
 	}
 	if m.Type().AboutKeys() {
 		p.receiveAboutKeys(from, m)
+		return
+	}
+	if m, is := m.(*wire.PolicyCopy); is && m.Carried {
+		p.hearCarried(from, m.Signed)
 		return
 	}
 	if p.policies.Receive(from, m) || p.marks.Receive(from, m) || link == nil {

@@ -9,7 +9,8 @@
 // The files, in a party's data directory:
 //
 //   - policies/N (version 1): party N's latest policy. If lost or damaged: fetched from a peer.
-//   - policies/earlier (version 1): in a successor, those of the epoch before, until that is retired. If lost or damaged: the same.
+//   - policies/earlier (version 1): in a successor, those of the epoch before, until that is retired, and which of
+//     the party's own grants they bind. If lost or damaged: the same.
 //   - policies/manifests (version 1): the latest revision, any rival that removes more, the last that
 //     lists the party's cell, and the epoch's successor and retirement. If lost or damaged: the same.
 package relay

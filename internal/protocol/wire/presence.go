@@ -117,6 +117,8 @@ type PolicyCopy struct {
 	Signed []byte
 	// Echo is a Listing's, in place of a policy. It waits behind the copies that were sent before it.
 	Echo uint64
+	// Carried says that Signed is the sender's policy.Earlier.Carried, for which nobody asks.
+	Carried bool
 }
 
 // Type implements Message.
@@ -127,6 +129,7 @@ func (m *PolicyCopy) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Party)
 	c.Bytes(&m.Signed, MaxMessage)
 	codec.Uint(c, &m.Echo)
+	c.Bool(&m.Carried)
 }
 
 // StatusQuery asks a party how it is.

@@ -197,6 +197,26 @@ func (s *saga) freezeKey(n *node, key ident.Key) {
 	})
 }
 
+// heap freezes paths that no call asks about, in records of a page each.
+func (s *saga) heap(n *node) {
+	const pages, paths = 30, 100
+	for range pages {
+		v, q, at := s.visit(n), freeze.Query{Group: service.DefaultGroup}, s.wallClock()
+		for range paths {
+			s.names++
+			q.Targets = append(q.Targets, freeze.Target{Key: s.keyOf["second"], Path: fmt.Sprintf("%0128d", s.names)})
+		}
+		fact := s.ledger.Ask(ledger.Fact{Kind: ledger.Freeze, Epoch: v.era.number, Key: "paths"})
+		s.converse(v, "heap", func(ctx context.Context) error {
+			_, err := v.change(ctx, q.Freezing(make(freeze.States, paths), freeze.Nonce{}, at))
+			return err
+		}, func(error) { s.ledger.GiveUp(fact) })
+		if s.runUntil(2*callLimit, func() bool { return s.pending == 0 }); s.refusal != nil {
+			return
+		}
+	}
+}
+
 func (s *saga) thawKey(n *node, key ident.Key) {
 	last, known := s.frozen[key]
 	if !known {

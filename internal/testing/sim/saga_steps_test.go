@@ -39,12 +39,14 @@ const (
 //	restore NODES NAME                    stops them, and restores the backup that party 1 exported then
 //	wipe NODES                            stops them, and empties their disks
 //	create, freeze, thaw, revoke LABEL c1 a call; with "&" after it, the next step does not wait for its answer
+//	heap c1                               freezes so many paths that a party takes seconds to copy them from a note
 //	grow                                  adds a second cell to the newest epoch
 //	succeed                               signs a successor, and starts its parties
 //	handover c1                           `succession run`; it takes "&" too
 //	obey                                  the new operators disable what the old ones have
 //	install NODES                         gives coordinators the successor's manifest, if a handover has ended
 //	enable LABEL                          the newest epoch's operators alone enable a key again
+//	allow LABEL                           those of every epoch do
 //	retire                                retires the old epoch, if every node is up and the operators' checks pass
 //	signs, denies LABEL c1                demands that answer of the newest epoch
 //	wait 20ms, rest                       after a rest, every node must know what those that it reaches knew
@@ -96,6 +98,14 @@ func (s *saga) take(step string) {
 		s.runUntil(2*callLimit, func() bool { return hurried || s.pending == 0 })
 	case "enable":
 		s.enable(s.eras[len(s.eras)-1], s.keyOf[first])
+	case "allow":
+		for _, e := range s.eras {
+			s.enable(e, s.keyOf[first])
+		}
+	case "heap":
+		if n := s.named(first)[0]; n.running() {
+			s.heap(n)
+		}
 	case "signs", "denies":
 		s.demandAnswer(s.named(second)[0], s.keyOf[first], verb == "signs")
 	case "handover":

@@ -190,6 +190,7 @@ func TestASagaReplaysExactly(t *testing.T) {
 func TestASuccessorObeysWhatItsPredecessorRevokesAndNoMore(t *testing.T) {
 	alone(t)
 	const moved, restart = "succeed; handover c1; install c1,c2; rest;", "rest; cut e2; start e2; rest;"
+	const granted = "revoke first c1;" + moved + "enable first; rest;"
 	const forgotten = "save A; succeed; handover c1; wipe c1,c2; restore e1 A; start all; rest; revoke first c1; install c1,c2; rest;"
 	for name, text := range map[string]string{
 		"the new operators enable what was disabled before": "revoke first c1;" + moved + "denies first c1; enable first; rest; signs first c1;" +
@@ -197,10 +198,16 @@ func TestASuccessorObeysWhatItsPredecessorRevokesAndNoMore(t *testing.T) {
 		"they do so before any coordinator has moved": "revoke first c1; succeed; handover c1; rest; enable first; install c1,c2; rest; signs first c1",
 		"they enable what both have disabled since":   moved + "revoke first c1; rest; enable first; rest; signs first c1",
 		"they cannot enable what they never disabled": forgotten + "enable first; rest; denies first c1; signs second c1",
-		"their disks keep it":                         forgotten + "stop all; wipe c1,c2; start e2,c1; rest; denies first c1",
-		"a new disk gets it from the peers":           forgotten + "stop all; wipe c1,c2,e2.1.1,e2.1.2; start e2,c1; rest; stop e2.1.3; rest; denies first c1",
-		"no retirement ends it":                       forgotten + "retire; rest; denies first c1; obey; rest; retire; rest; denies first c1",
-		"the retirement frees the new operators":      forgotten + "obey; rest; retire; rest; enable first; rest; signs first c1",
+		"one new grant hides no later revocation": "revoke first c1; revoke second c1; succeed; handover c1; install c1; rest; enable second; rest;" +
+			"allow first; rest; signs first c1; revoke first c2; rest; denies first c1; signs second c1",
+		"one new grant stops no other":           "revoke second c1;" + moved + "enable second; revoke first c1; rest; enable first; rest; signs first c1",
+		"a new cell keeps their grant":           granted + "grow; rest; rest; stop e2.1; rest; rest; signs first c1; start e2; rest; retire; rest; signs first c1",
+		"a new disk keeps their grant":           granted + "wipe e2.1.1; start e2; rest; stop e2.1.2; rest; signs first c1",
+		"a new cell hides no revocation":         forgotten + "grow; rest; rest; stop e2.1; rest; rest; denies first c1",
+		"their disks keep it":                    forgotten + "stop all; wipe c1,c2; start e2,c1; rest; denies first c1",
+		"a new disk gets it from the peers":      forgotten + "stop all; wipe c1,c2,e2.1.1,e2.1.2; start e2,c1; rest; stop e2.1.3; rest; denies first c1",
+		"no retirement ends it":                  forgotten + "retire; rest; denies first c1; obey; rest; retire; rest; denies first c1",
+		"the retirement frees the new operators": forgotten + "obey; rest; retire; rest; enable first; rest; signs first c1",
 	} {
 		t.Run(name, func(t *testing.T) { retell(t, "2-of-3 1;"+text) })
 	}

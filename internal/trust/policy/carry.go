@@ -23,9 +23,12 @@ func Carry(old ident.Cluster, like ident.Party, policies ...*Signed) (Rules, err
 	case latest[own].unreadable != nil:
 		return Rules{}, fmt.Errorf("old party %d's: %w", like, latest[own].unreadable)
 	}
-	latest = slices.Concat(latest[own:own+1], latest[:own], latest[own+1:])
+	return carry(latest[own].Rules(), slices.Concat(latest[own:own+1], latest[:own], latest[own+1:]), old.Threshold)
+}
+
+// carry returns what a model allows, if t of some policies do. It changes both arguments.
+func carry(model Rules, latest []*Signed, t int) (Rules, error) {
 	latest = slices.DeleteFunc(latest, func(s *Signed) bool { return s.unreadable != nil })
-	model := latest[0].Rules()
 	rules := Rules{Disabled: model.Disabled}
 	entries, disablers := map[secret.ClientKey][]Client{}, map[ident.Key]int{}
 	for _, s := range latest {
@@ -35,20 +38,20 @@ func Carry(old ident.Cluster, like ident.Party, policies ...*Signed) (Rules, err
 			}
 		}
 		for _, key := range s.rules.Disabled {
-			if disablers[key]++; len(latest)-disablers[key] < old.Threshold {
+			if disablers[key]++; len(latest)-disablers[key] < t {
 				rules.Disabled = append(rules.Disabled, key)
 			}
 		}
 	}
 	for _, c := range model.Clients {
-		if all := entries[c.Key]; len(all) >= old.Threshold {
-			c.Read = agreed(c, all, old.Threshold, func(c Client) []string { return sortedSet(slices.Concat(c.Read, c.Use), strings.Compare) })
-			c.Own = agreed(c, all, old.Threshold, func(c Client) []string { return c.Own })
-			c.Use = agreed(c, all, old.Threshold, func(c Client) []string { return c.Use })
-			c.Create = agreed(c, all, old.Threshold, func(c Client) []string { return c.Create })
+		if all := entries[c.Key]; len(all) >= t {
+			c.Read = agreed(c, all, t, func(c Client) []string { return sortedSet(slices.Concat(c.Read, c.Use), strings.Compare) })
+			c.Own = agreed(c, all, t, func(c Client) []string { return c.Own })
+			c.Use = agreed(c, all, t, func(c Client) []string { return c.Use })
+			c.Create = agreed(c, all, t, func(c Client) []string { return c.Create })
 			c.Read = slices.DeleteFunc(c.Read, c.Uses)
-			c.carryLimits(all, old.Threshold)
-			if err := c.carryApprovers(all, old.Threshold); err != nil {
+			c.carryLimits(all, t)
+			if err := c.carryApprovers(all, t); err != nil {
 				return Rules{}, err
 			}
 			rules.Clients = append(rules.Clients, c)

@@ -1,13 +1,20 @@
 package policy
 
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+)
+
 // Earlier is what a successor's party knows of the epoch that it took its keys from, until that is retired.
 // An epoch that has forgotten its successor can still confirm a revocation, which must hold here too (rule 41).
 type Earlier struct {
 	// Held is that epoch's latest policies, of which it takes Revokers to forbid something.
 	Held     []*Signed
 	Revokers int
-	// Carried, unless nil, is a policy of the party's own that granted nothing new. What it forbids
-	// too has not been revoked since, so the new operators may grant that by themselves.
+	// Carried, unless nil, is what the party's own policy has allowed ever since the handover, or since a time when that
+	// epoch allowed it too. What it forbids has not been revoked, so the new operators may grant that by themselves.
 	Carried *Signed
 }
 
@@ -19,6 +26,38 @@ func (e *Earlier) revokes(forbids func(*Signed) bool) bool {
 		}
 	}
 	return against > 0 && against >= e.Revokers && (e.Carried == nil || !forbids(e.Carried))
+}
+
+// Follow returns Carried after a change of any policy, right by right. It takes t of the earlier epoch's to allow something. It is slow.
+func (e Earlier) Follow(own *Signed, t int) *Signed {
+	next := own.within(slices.Concat(slices.Repeat([]*Signed{e.Carried}, t), e.Held), t)
+	if next == nil {
+		return e.Carried
+	}
+	return next
+}
+
+// Narrow returns Carried less the rights that so many of some others' lack, or nil if there are none. It is slow.
+func (e Earlier) Narrow(others []*Signed, lacking int) *Signed {
+	if len(others) < lacking {
+		return nil
+	}
+	next := e.Carried.within(slices.Clone(others), len(others)-lacking+1)
+	if next == nil || (Earlier{Held: []*Signed{next}, Revokers: 1}).Upheld(e.Carried) == nil {
+		return nil
+	}
+	return next
+}
+
+// within is the policy, less what fewer than t of some others allow, and with zeros for a signature. It is nil if there is no such thing.
+func (s *Signed) within(others []*Signed, t int) *Signed {
+	rules, err := carry(s.Rules(), others, t)
+	if err != nil || s.unreadable != nil || len(rules.Disabled) > MaxBytes/len(ident.Key{}) {
+		return nil
+	}
+	next := &Signed{cluster: s.cluster, party: s.party, version: s.version, rules: rules}
+	next.encoded = append(next.encode(), make([]byte, ed25519.SignatureSize)...)
+	return next.indexed()
 }
 
 // Upheld is an error if a policy of the successor allows something that the earlier epoch has revoked. It is slow.

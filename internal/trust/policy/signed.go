@@ -64,6 +64,12 @@ func Parse(m *manifest.Manifest, party ident.Party, signed []byte) (*Signed, err
 	if card == nil || end < 0 || !ed25519.Verify(card.Admin, signed[:end], signed[end:]) {
 		return nil, ErrSignature
 	}
+	return ParseCarried(m, party, signed)
+}
+
+// ParseCarried is Parse for an [Earlier.Carried], which has no signature, and so is only the word of whoever gave it.
+func ParseCarried(m *manifest.Manifest, party ident.Party, signed []byte) (*Signed, error) {
+	end := max(len(signed)-ed25519.SignatureSize, 0)
 	s := &Signed{encoded: bytes.Clone(signed), digest: sha256.Sum256(signed)}
 	rest, ours := bytes.CutPrefix(signed[:end], []byte(domain))
 	format, fields, _ := bytes.Cut(rest, []byte{0})
@@ -77,11 +83,15 @@ func Parse(m *manifest.Manifest, party ident.Party, signed []byte) (*Signed, err
 	if s.unreadable = s.readRules(string(format), fields); s.unreadable != nil {
 		s.rules = Rules{}
 	}
+	return s.indexed(), nil
+}
+
+func (s *Signed) indexed() *Signed {
 	s.clients = make(map[ident.Client]*Client, len(s.rules.Clients))
 	for i := range s.rules.Clients {
 		s.clients[s.rules.Clients[i].Key.ID()] = &s.rules.Clients[i]
 	}
-	return s, nil
+	return s
 }
 
 func (s *Signed) readRules(format string, fields []byte) error {
