@@ -44,6 +44,7 @@ type shown struct {
 	unmet         wire.Tallies
 	checkAt       time.Duration
 	short, proven [wire.TallyKinds]bool
+	lostFreezes   bool // was ever proven
 }
 
 // Tallies is the party's own. It is a step.
@@ -143,7 +144,7 @@ func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 		}
 		if err != nil { // it may sign meanwhile, so the freezes cannot wait
 			if !s.proven[wire.OfFreezes] && check && k.attested(unmet, wire.OfFreezes, true) {
-				s.proven[wire.OfFreezes], s.unmet = true, slices.Concat(s.unmet, unmet)
+				s.proven[wire.OfFreezes], s.lostFreezes, s.unmet = true, true, slices.Concat(s.unmet, unmet)
 			}
 			answer(wire.KeyAnswer{Verdict: wire.KeyLater})
 			return
@@ -165,6 +166,7 @@ func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 				k.alarm(status.RolledBack, fmt.Sprintf("it has lost %v that no party in reach has; restore the latest backup (docs/runbook.md#keys-lost)", of))
 			}
 		}
+		s.lostFreezes = s.lostFreezes || s.proven[wire.OfFreezes]
 		answer(a)
 	})
 }
@@ -222,11 +224,12 @@ func (k *Holder) forgotten(of wire.TallyOf) error {
 	return nil
 }
 
-// LostFreezes is an error while a coordinator proves that a table of some weight lacks freezes. It is a step.
-func (k *Holder) LostFreezes(weight uint64) error {
+// LostFreezes is an error while a coordinator proves that a table of some weight lacks freezes. A tally can show a
+// loss, but never that there is none, so a proof also holds for as long as that coordinator's freezes are unread. It is a step.
+func (k *Holder) LostFreezes(weight uint64, unread func(ident.Peer) bool) error {
 	met := func(t wire.Tally) bool { return t.Count <= weight }
 	for _, s := range k.shown {
-		if s.proven[wire.OfFreezes] && k.attested(slices.DeleteFunc(slices.Clone(s.unmet), met), wire.OfFreezes, false) {
+		if s.lostFreezes && !s.gone && unread(s.by) || s.proven[wire.OfFreezes] && k.attested(slices.DeleteFunc(slices.Clone(s.unmet), met), wire.OfFreezes, false) {
 			return k.errShort(wire.OfFreezes, s.by)
 		}
 	}

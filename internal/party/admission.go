@@ -119,7 +119,7 @@ func (p *Party) lostFreezes(weight uint64) error {
 	if p.age() >= lossWait {
 		return nil
 	}
-	return p.keys.LostFreezes(weight)
+	return p.keys.LostFreezes(weight, func(coordinator ident.Peer) bool { return p.freezes.Unread(coordinator) != nil })
 }
 
 func (p *Party) tendGates() {

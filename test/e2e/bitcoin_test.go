@@ -111,6 +111,8 @@ func TestStoppingABitcoinKeyStopsAllBeneathIt(t *testing.T) {
 
 	c.awaitOutput(false, "leave out the path's ending", 1, "keys", "freeze", "key-1", "--path", "1/5/tr")
 	c.awaitOutput(true, "1 frozen", 1, "keys", "freeze", "key-1", "--path", "1/5")
+	c.awaitOutput(false, "leave out the ending", 1, "keys", "thaw", "key-1", "--path", "1/5/tr")
+	c.awaitOutput(true, "still stops", 1, "keys", "thaw", "key-1", "--path", "1/5/7")
 	for _, path := range slices.Concat(beneath("1/5"), beside) {
 		want := strings.HasPrefix(path+"/", "1/5/")
 		c.tries(c.api, 0, key, path, want)

@@ -175,6 +175,44 @@ func TestAFreezeOutlastsASuccession(t *testing.T) {
 	c.tries(api, cell, c.Keys[0], "", false)
 }
 
+func TestAFreezeStopsTheOldEpochWhileItsSuccessorIsDown(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate().own()
+	next := c.successor(twoOfThree(1)).own()
+	c.handOver(next)
+	c.Kill(next.Parties[:2]...)
+	c.MoveTo(next.Cluster, c.Coordinators...)
+	owner := c.sdk(next.ManifestPath())
+	c.Await(func() error {
+		if got := c.postOnce("/v1/freeze", firstKeyAt(""), ""); !strings.Contains(string(got), "may hold in only some cells") {
+			return errors.New(string(got))
+		}
+		return nil
+	})
+	c.Await(func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if _, err := owner.Freeze(ctx, "", client.Target{Key: c.Keys[1].ID}); err == nil {
+			t.Fatal("a freeze succeeds without the successor")
+		}
+		if frozen, err := c.api.Frozen(t.Context(), "", client.Target{Key: c.Keys[1].ID}); err != nil || !frozen[0] {
+			return fmt.Errorf("frozen is %v: %w", frozen, err)
+		}
+		return nil
+	})
+	for i, key := range c.Keys {
+		c.tries(c.api, 0, key, "", i < 2)
+	}
+	next.Start(next.Parties[:2]...)
+	for i, key := range c.Keys {
+		c.tries(c.api, next.Cluster.Cluster.Manifest.FirstCell, key, "", i < 2)
+	}
+
+	c.Kill(c.Parties...)
+	_, err := c.api.Thaw(t.Context(), "", client.Target{Key: c.Keys[0].ID})
+	c.Must(err)
+	c.tries(c.api, next.Cluster.Cluster.Manifest.FirstCell, c.Keys[0], "", false)
+}
+
 func TestFreezesSucceedThroughoutAHandover(t *testing.T) {
 	c := start(t, twoOfThree(1)).separate().own()
 	next, api := c.successor(twoOfThree(1)).own(), c.Client(c.Coordinators[0])
@@ -329,15 +367,22 @@ func (c *cluster) freezeByJSON(body string) (thaw string) {
 
 func TestALateThawOrFreezeUndoesNoLaterChange(t *testing.T) {
 	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}}).own()
-	freeze := firstKeyAt("AAAAAAAAAAAAAAAA")
+	var shown struct {
+		States [1]struct {
+			NextMark string `json:"next_mark"`
+		}
+	}
+	c.Must(json.Unmarshal(c.postJSON("/v1/frozen", firstKeyAt(""), `"states"`), &shown))
+	freeze := fmt.Sprintf(`{"keys": [{"label": "key-1", "next_mark": %q}]}`, shown.States[0].NextMark)
 	thaw := c.freezeByJSON(freeze)
 	c.tries(c.api, 0, c.Keys[0], "", true)
 	c.postJSON("/v1/thaw", thaw, `"withstands":`)
 	c.postJSON("/v1/freeze", freeze, `"id_conflict"`)
 	c.tries(c.api, 0, c.Keys[0], "", false)
 
-	heldBack := c.freezeByJSON(thaw)
-	last := c.freezeByJSON(heldBack)
+	c.postJSON("/v1/freeze", thaw, `"invalid"`)
+	heldBack := c.freezeByJSON(firstKeyAt(""))
+	last := c.freezeByJSON(firstKeyAt(""))
 	c.postJSON("/v1/thaw", thaw, `"id_conflict"`)
 	c.postJSON("/v1/thaw", heldBack, `"id_conflict"`)
 	c.postJSON("/v1/thaw", firstKeyAt(""), `"invalid"`)

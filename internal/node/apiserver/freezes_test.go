@@ -142,3 +142,14 @@ func TestAllTriesWithANextMarkAreOneFreeze(t *testing.T) {
 		r.wantRefusal(send(second), http.StatusBadRequest, service.Invalid, "keys")
 	})
 }
+
+func TestAFreezeWithOnlyTheLatestMarkIsRefused(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		parties := &slowParties{Keys: cluster}
+		r := rigOf(t, cluster, func(cfg *apiserver.Config) { cfg.Freezer = parties })
+		request := &pb.FreezeRequest{Keys: []*pb.FreezeTarget{{Key: r.key.String(), Mark: make([]byte, len(freeze.Mark{}))}}}
+		if r.wantRefusal(r.do("POST", "/v1/freeze", protojson.Format(request)), http.StatusBadRequest, service.Invalid, "keys"); parties.held().Frozen() {
+			t.Error("the key is frozen")
+		}
+	})
+}

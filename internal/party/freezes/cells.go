@@ -167,7 +167,7 @@ func (k *Keeper) vouch(to ident.Peer, revision uint64, toFill bool, reply replie
 		reply.refuse(wire.FreezeLater, errors.New("it has not heard from another cell"))
 	case k.cfg.Unfilled() && (!toFill || !k.mayBeFilledBy(to, revision)):
 		reply.refuse(wire.FreezeLater, errors.New("it has yet to copy the keys, and their freezes"))
-	case to.Cell != k.cfg.Self.Cell && k.Behind() || len(k.unwritten) > 0:
+	case len(k.unwritten) > 0 || to.Cell != k.cfg.Self.Cell && k.Behind():
 		reply.refuse(wire.FreezeLater, errBehind)
 	default:
 		reply(wire.FreezeReply{})

@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/peers/facts"
 	"keelway.example/oncesig/internal/protocol/event"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/approval"
@@ -402,6 +403,48 @@ func TestOnlyWhatIsSyncedIsAcknowledged(t *testing.T) {
 	n.disk.LoseUnsynced(func(int) int { return 0 })
 	if !c.restart(6, n.disk).stops(1) {
 		t.Error("a power cut lost the freeze")
+	}
+}
+
+func TestAFreezeThatTheDiskRefusesIsObeyedAndCountsForNothingElse(t *testing.T) {
+	c, memo := newCell(t), new(facts.Memo)
+	r := c.make(c.freezing(1))
+	if err := memo.RecallFreezes([][]byte{codec.Append(nil, r.Fields)}); err != nil {
+		t.Fatal(err)
+	}
+	c.nodes[6].disk.SetReadOnly(Dir)
+	n, given := c.restart(6, c.nodes[6].disk), false
+	c.gossip()
+	if c.tell(n, memo); !n.CaughtUp() || !n.stops(1) {
+		t.Fatal("it does not obey the freeze, and sign on")
+	}
+	n.After(c.nodes[0].cfg.Self, c.nodes[0].Head(), func() { given = true })
+	c.gossip()
+	if c.expect(c.store(n, r), wire.FreezeLater, "cannot write"); given || n.Synced() || len(n.Unstored()) == 0 {
+		t.Fatal("it takes the freeze for synced")
+	}
+
+	n.disk.SetReadOnly("")
+	if c.gossip(); !given || !n.Synced() || len(n.Unstored()) > 0 {
+		t.Fatal("it does not write the freeze once it can")
+	}
+	if n.disk.LoseUnsynced(func(int) int { return 0 }); !c.restart(6, n.disk).stops(1) {
+		t.Error("a power cut lost the freeze")
+	}
+}
+
+func TestOnlySoManyFreezesWaitForTheDisk(t *testing.T) {
+	c := newCell(t)
+	c.make(c.freezing(1))
+	c.gossip()
+	n := c.nodes[6]
+	n.cfg.Memory = int64(unwrittenShare * n.log.size)
+	n.disk.SetReadOnly(Dir)
+	for name := 2; name <= 3; name++ {
+		c.expect(c.store(n, c.make(c.freezing(name))), wire.FreezeLater, "cannot write")
+	}
+	if err := n.Unread(coordinator); !n.stops(2) || n.stops(3) || !strings.Contains(fmt.Sprint(err), "cannot write") {
+		t.Errorf("it holds %d, and tells a coordinator: %v", len(n.unwritten), err)
 	}
 }
 

@@ -1,7 +1,6 @@
 package facts
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/freeze"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
@@ -148,7 +146,7 @@ func TestALogIsLevelOnlyOnceEveryPageIsTaken(t *testing.T) {
 	}
 }
 
-func TestALogThatHasLostItsLastRecordIsNotReadAgain(t *testing.T) {
+func TestAPartyThatHasLostItsPlaceInALogFindsItInOneTrip(t *testing.T) {
 	var all [][]byte
 	for i := range 10 * wire.MaxFreezeRecords {
 		all = append(all, record("g", i, 1, false, 0)...)
@@ -164,11 +162,9 @@ func TestALogThatHasLostItsLastRecordIsNotReadAgain(t *testing.T) {
 			t.Fatal("it is never level")
 		}
 	}
-	var fault error
-	if trips > 3 {
-		fault = fmt.Errorf("it takes %d round trips", trips)
+	if trips > 1 {
+		t.Errorf("it takes %d round trips", trips)
 	}
-	known.Bug(t, "gate-reads-all-names-again", fault)
 }
 
 func TestALateAnswerCounts(t *testing.T) {
@@ -207,5 +203,16 @@ func TestOneGroupCrowdsOutOnlyItsOwnOldestFreezes(t *testing.T) {
 	}
 	if !memo.stops("small", 0) || !memo.stops("large", 120*freeze.MaxItems) || memo.stops("large", freeze.MaxItems) {
 		t.Error("it has dropped the wrong ones")
+	}
+}
+
+func TestOldFreezesThatComeAgainCrowdOutNoNewerOne(t *testing.T) {
+	newest := freeze.Record{Change: freeze.Change{Query: freeze.Query{Group: "g", Targets: []freeze.Target{{Key: key(1 << 20)}}}, Marks: []freeze.Mark{{3: 2}}}}
+	var old [][]byte
+	for i := range 200 {
+		old = append(old, record("g", i*freeze.MaxItems, freeze.MaxItems, false, 0)...)
+	}
+	if memo := memoOf(t, slices.Concat(old, [][]byte{codec.Append(nil, newest.Fields)}, old)); !memo.stops("g", 1<<20) {
+		t.Error("the newest freeze is dropped")
 	}
 }

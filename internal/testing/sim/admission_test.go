@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -23,8 +25,13 @@ func (w *world) rollBackAll(after func()) {
 	}
 }
 
-// answersTo counts the parties' answers to one request of each kind that could show a frozen or revoked key as live.
-func (w *world) answersTo(via *process) (answers int) {
+// answersTo counts the parties' answers to one request of each kind that could show a frozen or revoked key as live,
+// and their refusals that name the gate.
+func (w *world) answersTo(via *process) (answers, refusals int) {
+	count := func(asked bool, why string) {
+		gated := strings.Contains(why, "this coordinator has kept")
+		answers, refusals = answers+btoi(asked && !gated), refusals+btoi(asked && gated)
+	}
 	const ticket = 1 << 40
 	keys, states, holdings := tap[*wire.KeyAnswer](w), tap[*wire.FreezeReply](w), tap[*wire.Acknowledgement](w)
 	for _, p := range w.parties() {
@@ -36,12 +43,12 @@ func (w *world) answersTo(via *process) (answers int) {
 	}
 	w.settle()
 	for _, s := range *keys {
-		answers += btoi(s.m.Ticket == ticket)
+		count(s.m.Ticket == ticket, s.m.Doubt)
 	}
 	for _, s := range *states {
-		answers += btoi(s.m.Ticket == ticket)
+		count(s.m.Ticket == ticket, s.m.Detail)
 	}
-	return answers + len(*holdings)
+	return answers + len(*holdings), refusals
 }
 
 func btoi(b bool) int {
@@ -71,10 +78,16 @@ func TestNoRequestIsServedBeforeWhatItsCoordinatorKnows(t *testing.T) {
 				})
 				w.run(5000 * ms)
 				w.require(w.first(1).party.Status().Ready && !c1.coordinator.Ready(), "the parties are not ready, or their coordinator is")
-				w.require(w.answersTo(c1) == 0, "requests are answered")
+				answers, refusals := w.answersTo(c1)
+				w.require(answers == 0 && refusals == 2*w.cluster.Parties, "%d requests are answered, and %d refused", answers, refusals)
+				said := tap[*wire.StatusReply](w)
+				c1.step(func(c *process) { c.Send(w.first(1).peer, &wire.StatusQuery{}) })
+				w.settle()
+				w.require(len(*said) == 1 && bytes.Contains((*said)[0].m.JSON, []byte("this coordinator has kept")), "the status does not name the gate")
 				release()
 				w.run(5000 * ms)
-				w.require(w.answersTo(c1) == 3*w.cluster.Parties, "requests are still not answered")
+				answers, _ = w.answersTo(c1)
+				w.require(answers == 3*w.cluster.Parties, "requests are still not answered")
 				r := w.fresh(c1)
 				r.key = key
 				w.mustRefuse(c1, r, service.Denied)
@@ -108,5 +121,27 @@ func TestACoordinatorThatWithholdsWhatItListsHoldsUpNoOther(t *testing.T) {
 		r = w.fresh(c1)
 		r.key = frozen
 		w.mustRefuse(c1, r, service.Denied)
+	})
+}
+
+func TestProofOfALostFreezeStopsAPartyOnlyForItsFirstMinute(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.appointOwner()
+		w.rollBackAll(func() {
+			_, no := w.freeze(c1, freeze.Target{Key: w.confirmed[0]})
+			w.require(no == nil, "the freeze gives %v", no)
+			w.settle()
+			w.filter = func(pc parcel) bool { return pc.kind != wire.TypeFreezeReply || pc.from().peer.IsParty() }
+			w.kill(c2)
+		})
+		stale := w.startCoordinator(2)
+		w.run(50_000 * ms)
+		why := w.first(1).party.Status().Reason
+		w.require(!stale.coordinator.Ready() && strings.Contains(why, "fewer freezes"), "the parties say %q", why)
+		w.run(15_000 * ms)
+		r := w.fresh(stale)
+		r.key = w.confirmed[1]
+		w.mustSign(stale, r)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing/fstest"
 	"time"
 
@@ -49,11 +50,12 @@ func (n *node) running() bool { return n.process != nil || n.run != nil }
 
 // saved is a copy of a node's disk.
 type saved struct {
-	memory ledger.Memory
-	policy *policy.Signed
-	disk   *disk
-	notes  fs.FS
-	backup fs.FS // once one has been exported from it
+	memory   ledger.Memory
+	exported ledger.Memory // what a backup of it must hold
+	policy   *policy.Signed
+	disk     *disk
+	notes    fs.FS
+	backup   fs.FS // once one has been exported from it
 }
 
 // coordinatorRun is one run of a coordinator's process.
@@ -120,6 +122,11 @@ func (s *saga) runParty(n *node) {
 	incarnation := safety.Clone(party.Identity(n.manifest, own, cell), &runSeed)
 	n.process = s.spawn(n, incarnation.Self())
 	n.process.disk = n.disk
+	for _, c := range s.runningCoordinators() {
+		if c.side == 0 && n.side == 0 && s.weather == (weather{}) && c.manifest.Epoch() == 1 && len(s.eras) == 1 {
+			s.ledger.Beside(c.Node, n.Node)
+		}
+	}
 	n.process.step(func(p *process) {
 		p.party = party.New(p, p.disk, party.Config{Manifest: n.manifest, Secret: own, Incarnation: incarnation, Policy: n.policy, Tuning: s.tuning})
 		p.party.SetManifest(n.manifest)
@@ -200,13 +207,26 @@ func (s *saga) installPolicy(n *node, signed *policy.Signed) {
 func (s *saga) save(n *node, name string) {
 	c := &saved{memory: s.ledger.Save(n.Node), policy: n.policy}
 	if n.saved[name] = c; n.IsParty() {
-		c.disk = n.disk.snapshot()
+		if c.disk, c.exported = n.disk.snapshot(), c.memory.Backup(); s.lags(n) {
+			c.exported = s.ledger.Unconfirmed(c.exported)
+		}
 		return
 	}
 	dir := s.tempDir()
 	s.check(os.MkdirAll(s.notesOf(n), 0o700))
 	s.check(os.CopyFS(dir, os.DirFS(s.notesOf(n))))
 	c.notes = os.DirFS(dir)
+}
+
+// lags reports whether a foul network has kept a party from confirming a run that a peer has. `backup export --offline` cannot tell.
+func (s *saga) lags(n *node) bool {
+	confirmed := func(n *node) (runs uint64) {
+		if n.process != nil && n.process.party != nil {
+			runs = n.process.party.Status().ConfirmedTranscripts
+		}
+		return runs
+	}
+	return s.weather != weather{} && slices.ContainsFunc(s.nodes, func(peer *node) bool { return peer.Cell == n.Cell && confirmed(peer) > confirmed(n) })
 }
 
 func (s *saga) tempDir() string {
@@ -271,7 +291,7 @@ func (s *saga) restore(n *node, c *saved) {
 	d := s.newDisk(nil, 0)
 	o, _ := s.operatorOf(n, d)
 	if _, err := o.Restore(s.ctx, c.backup, d, nil); s.check(err) {
-		s.putBack(n, &saved{memory: c.memory.Backup(), policy: n.policy, disk: d})
+		s.putBack(n, &saved{memory: c.exported, policy: n.policy, disk: d})
 	}
 }
 

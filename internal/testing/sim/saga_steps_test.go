@@ -34,6 +34,7 @@ const (
 //	start NODES, stop NODES, cut NODES    cut is a power cut
 //	isolate NODES, join                   a partition, and its end
 //	foul, slow NODES, pause NODES         until the next rest: a network that loses, repeats and reorders; slow disks; paused parties
+//	far NODES                             likewise: coordinators whose links take 40 ms each way
 //	save NAME                             copies every disk
 //	rollback NODES NAME                   stops them, and puts those disks and policy files back
 //	restore NODES NAME                    stops them, and restores the backup that party 1 exported then
@@ -86,8 +87,11 @@ func (s *saga) named(names string) []*node {
 func (s *saga) take(step string) {
 	step, hurried := strings.CutSuffix(step, " &")
 	words := append(strings.Fields(step), "", "")
+	if slices.Contains([]string{"isolate", "slow", "pause", "foul"}, words[0]) {
+		s.ledger.Hinder()
+	}
 	switch verb, first, second := words[0], words[1], words[2]; verb {
-	case "start", "stop", "cut", "isolate", "slow", "pause", "rollback", "restore", "wipe", "install":
+	case "start", "stop", "cut", "isolate", "slow", "pause", "far", "rollback", "restore", "wipe", "install":
 		for _, n := range s.named(first) {
 			s.treat(n, verb, second)
 		}
@@ -146,6 +150,10 @@ func (s *saga) treat(n *node, verb, name string) {
 		}
 		if n.process.slowness[host.IO] = s.upTo(400 * ms); verb == "pause" {
 			n.process.pause()
+		}
+	case "far":
+		for i := 0; n.run != nil && i < len(n.run.stations); i++ {
+			n.run.stations[i].lag = 40 * ms
 		}
 	case "wipe":
 		s.wipe(n)
@@ -335,8 +343,10 @@ func (s *saga) rest() {
 		s.weather = weather{}
 		s.run(restTime)
 	}
-	for _, p := range s.parties() {
+	for _, p := range s.processes {
 		p.hurry()
+	}
+	for _, p := range s.parties() {
 		p.resume()
 	}
 	s.runUntil(2*callLimit, func() bool { return s.pending == 0 })
@@ -385,7 +395,13 @@ func (s *saga) healAll() {
 	serving := s.eras[len(s.eras)-1]
 	if serving.number > 1 {
 		lost := s.ledger.MayHaveLostKeys(1)
-		if s.take(pick(s.world, "handover c1", "handover c2")); s.courier != nil {
+		s.take(pick(s.world, "handover c1", "handover c2"))
+		if s.courier != nil && !lost && s.ledger.MayHaveLostFreezes() && strings.Contains(s.courier.machine.Progress().Trouble, "fewer freezes") {
+			for _, step := range []string{"wipe c1,c2", "start all", "rest", "handover c1"} { // as the refusal advises
+				s.take(step)
+			}
+		}
+		if s.courier != nil {
 			// A new party that lost its disk before it had met the others needs its operator, as the command says.
 			why := s.courier.machine.Progress().Trouble
 			if !lost && (!strings.Contains(why, "first-start file") || !s.ledger.LostADisk(2)) {

@@ -60,7 +60,9 @@ func compose(seed uint64) script {
 		}
 		a.add("install %s", next)
 	}
-	a.add("wait 500ms")
+	if a.add("wait 500ms"); a.maybe(0.15) { // a grant, which a new cell or disk must keep
+		a.steps = append(a.steps, "revoke second c1", "rest", "enable second", "rest")
+	}
 	if a.chapter(0.1); a.maybe(0.25) {
 		a.steps = append(a.steps, "start all", "obey", "rest", "retire")
 		a.chapter(0.1)
@@ -195,6 +197,13 @@ func (a *author) unseenLoss() {
 	}
 	a.save()
 	a.add("stop %s", other)
+	if a.maybe(0.15) { // the parties start beside a stale coordinator, and a far one that has many pages to give back
+		a.add("heap %s", via)
+		a.change(via, "")
+		a.steps = append(a.steps, "wait 600ms", "far "+via, "stop e1", "start "+other, a.oneOf("restore", "rollback")+" e1 "+a.saves[len(a.saves)-1], "start e1", "wait 1200ms")
+		a.change(other, "")
+		return
+	}
 	a.change(via, "")
 	if a.pause(); a.maybe(0.5) {
 		a.add("stop %s", via)

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 
 	"keelway.example/oncesig/internal/testing/known"
@@ -71,6 +72,9 @@ func TestSagas(t *testing.T) {
 	t.Logf("%d sagas, %d failed", *sagaCount, failed)
 }
 
+// besideStale restores every party while c1, which is far, runs on, and c2 has missed everything.
+const besideStale = "rest; far c1; restore e1 A; start c2,e1; wait 1200ms;"
+
 // retold is faults that sagas have found.
 var retold = []struct{ name, script string }{
 	{
@@ -127,6 +131,14 @@ var retold = []struct{ name, script string }{
 		"2-of-3 21099; succeed; handover c1; rollback e1 Y; rollback c1,c2 Y; start e1,c1,c2; rest; create a c1; install c1,c2; retire",
 	},
 	{"a successor that loses every disk before its handover", "2-of-3 3412; succeed; wipe e2.1.3; wipe e2.1.1,e2.1.2"},
+	{"gate-delays-tallies-label-gets-second-key", "2-of-3 1; save A; stop c2; heap c1; create a c1;" + besideStale + "create a c2"},
+	{"frozen-key-signs-beside-coordinator-that-kept-it", "2-of-3 1; save A; stop c2; heap c1; freeze first c1;" + besideStale + "wait 2s"},
+	{"a revocation that a far coordinator has kept", "2-of-3 1; save A; stop c2; revoke first c1; rest; far c1; rollback e1 A; start c2,e1; wait 2s"},
+	{
+		"note-drops-newest-freeze-after-restart",
+		"2-of-3 1; stop c2;" + strings.Repeat("heap c1;", 10) + "save A; wait 60s; freeze first c1; rest; stop e1.1.1; start e1; wait 66s; restore e1 A; start e1; rest; check",
+	},
+	{"a note that has counted a freeze and not copied it", "2-of-3 97496203413238; slow e1; freeze first c1; succeed; wipe c1,c2; start e2,c1,c2; wait 4ms; rollback e1 A"},
 	{"a power cut in a new cell", "2-of-3 1253; grow; wait 34ms; cut e1.2"},
 }
 

@@ -124,3 +124,22 @@ func TestASuccessorsPolicyMustUpholdEachKindOfRevocation(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyEnoughOthersShowThatAGrantIsNew(t *testing.T) {
+	c := amended(t, revoke, revoke, revoke, revoke)
+	e := policy.Earlier{Carried: c.Policies[6]}
+	if e.Narrow(c.Policies[1:6], 4) != nil || e.Narrow(c.Policies[:3], 4) != nil {
+		t.Error("three are enough")
+	}
+	narrowed := e.Narrow(c.Policies[:6], 4)
+	if narrowed == nil {
+		t.Fatal("four are not enough")
+	}
+	read, err := policy.ParseCarried(c.Manifest, 7, narrowed.Bytes())
+	if err != nil || read.Unreadable() != nil || read.Client(c.Client.ID()) != nil {
+		t.Errorf("it is read back as %+v, %v", read, err)
+	}
+	if _, err := policy.Parse(c.Manifest, 7, narrowed.Bytes()); err == nil {
+		t.Error("it passes for a signed policy")
+	}
+}

@@ -48,6 +48,12 @@ func newFreezeSwitch(verb, short, done string, change freezeChange) *cobra.Comma
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%d %s in group %q; hostile hosts that this withstands: %d\n", len(targets), done, group, withstands)
+		if verb == "thaw" && targets[0].Path != "" {
+			// The thaw is done, whether or not this can be asked.
+			if frozen, _ := c.Frozen(cmd.Context(), group, targets...); slices.Contains(frozen, true) {
+				fmt.Fprintln(cmd.OutOrStdout(), "A freeze of the key, or of a path above, still stops some of these; `oncesig keys frozen` lists them")
+			}
+		}
 		return nil
 	})
 }

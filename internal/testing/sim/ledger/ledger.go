@@ -9,6 +9,8 @@
 //   - at the end of a handover, what bound the old parties, if it is a new party;
 //   - after a rollback or a restore, what it knew when the copy was made.
 //
+// A party that starts must also know, but for thaws, what a coordinator of its epoch does that runs on beside it with no fault (rule 43).
+//
 // Word of a lost key comes from a coordinator alone, and a party need keep it only until it stops or that one loses its disk.
 //
 // A fact binds a call if the call's coordinator must know it, or any t parties of the call's cell include one
@@ -114,11 +116,13 @@ type Ledger struct {
 	disks    map[Node]Memory
 	replaced map[Node]moment // when each party last lost its disk
 	losses   []moment        // when any did
+	beside   map[Link]facts  // what coordinator A knew when party B started
+	rested   moment
 }
 
 // New returns the ledger of a cluster with no key.
 func New(t, n int) *Ledger {
-	return &Ledger{t: t, n: n, disks: map[Node]Memory{}, replaced: map[Node]moment{}}
+	return &Ledger{t: t, n: n, disks: map[Node]Memory{}, replaced: map[Node]moment{}, beside: map[Link]facts{}}
 }
 
 func (l *Ledger) tick() moment {
@@ -158,9 +162,36 @@ func (l *Ledger) Replace(n Node, m Memory) {
 
 // Stop is for a node that stops. A party keeps word of a key that it lacks in RAM alone.
 func (l *Ledger) Stop(n Node) {
+	maps.DeleteFunc(l.beside, func(link Link, _ facts) bool { return link.A == n || link.B == n })
 	if n.IsParty() {
 		l.disks[n] = l.Save(n)
 	}
+}
+
+// Beside is for a party that starts while a coordinator of its epoch runs, and nothing hinders their link.
+func (l *Ledger) Beside(coordinator, party Node) {
+	l.beside[Link{coordinator, party}] = maps.Clone(l.disk(coordinator).knows)
+}
+
+// Hinder is for any fault of a link, a disk or a process that runs.
+func (l *Ledger) Hinder() { clear(l.beside) }
+
+func (l *Ledger) knows(n Node, f *Fact) bool {
+	for link, known := range l.beside {
+		if link.B == n && known[f] && f.Kind != Thaw && f.Epoch == n.Cell.Epoch {
+			return true
+		}
+	}
+	return l.disks[n].knows[f]
+}
+
+// Unconfirmed is the part of a copy that a backup must hold, if its party had yet to confirm some of the keys made since the last rest.
+func (l *Ledger) Unconfirmed(m Memory) Memory {
+	m = m.clone()
+	for _, set := range []facts{m.knows, m.has} {
+		maps.DeleteFunc(set, func(f *Fact, _ bool) bool { return f.Kind == Label && l.rested < f.answered })
+	}
+	return m
 }
 
 // count is how many parties of a cell pass a test.
@@ -231,7 +262,8 @@ func (l *Ledger) holds(f *Fact, c Cell) bool {
 
 func (l *Ledger) binds(f *Fact, via Node, c Cell) bool {
 	everywhere := len(l.replaced) == 0 || l.disks[via].knows[f]
-	return f.confirmed && (everywhere && f.Epoch <= c.Epoch || l.holds(f, c))
+	told := l.count(c, func(n Node) bool { return !l.knows(n, f) }) < l.t
+	return f.confirmed && (everywhere && f.Epoch <= c.Epoch || l.holds(f, c) || told)
 }
 
 // Link is two running nodes that can reach each other.
@@ -239,6 +271,7 @@ type Link struct{ A, B Node }
 
 // Rest is for a time without faults, long enough for all that is known to spread.
 func (l *Ledger) Rest(links []Link) {
+	l.rested = l.tick()
 	linked, newest := map[Node]bool{}, map[Node]int{}
 	for _, link := range links {
 		epoch := max(link.A.Cell.Epoch, link.B.Cell.Epoch)
@@ -321,6 +354,14 @@ func (l *Ledger) Keeps(epoch int, key string) bool {
 func (l *Ledger) MayHaveLostKeys(epoch int) bool {
 	return slices.ContainsFunc(l.facts, func(f *Fact) bool {
 		return f.Kind == Label && f.Epoch <= epoch && !l.Keeps(epoch, f.Key) && slices.ContainsFunc(slices.Collect(maps.Values(l.replaced)), f.asked.before)
+	})
+}
+
+// MayHaveLostFreezes reports whether a freeze was asked for before a disk was lost, and no node need know it.
+func (l *Ledger) MayHaveLostFreezes() bool {
+	return slices.ContainsFunc(l.facts, func(f *Fact) bool {
+		kept := slices.ContainsFunc(slices.Collect(maps.Values(l.disks)), func(d Memory) bool { return d.knows[f] })
+		return f.Kind == Freeze && !kept && l.lostBetween(f.asked, 0)
 	})
 }
 
