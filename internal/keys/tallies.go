@@ -224,16 +224,22 @@ func (k *Holder) forgotten(of wire.TallyOf) error {
 	return nil
 }
 
-// LostFreezes is an error while a coordinator proves that a table of some weight lacks freezes. A tally can show a
-// loss, but never that there is none, so a proof also holds for as long as that coordinator's freezes are unread. It is a step.
-func (k *Holder) LostFreezes(weight uint64, unread func(ident.Peer) bool) error {
-	met := func(t wire.Tally) bool { return t.Count <= weight }
+// LostFreezes is an error while a coordinator proves that a table of some weight lacks freezes. A tally can show a loss,
+// but never that there is none, so it is one too until the party has read the freezes of some coordinator that gave a proof. It is a step.
+func (k *Holder) LostFreezes(weight uint64, unread func(ident.Peer) bool) (err error) {
+	met, read := func(t wire.Tally) bool { return t.Count <= weight }, false
 	for _, s := range k.shown {
-		if s.lostFreezes && !s.gone && unread(s.by) || s.proven[wire.OfFreezes] && k.attested(slices.DeleteFunc(slices.Clone(s.unmet), met), wire.OfFreezes, false) {
+		switch {
+		case s.proven[wire.OfFreezes] && k.attested(slices.DeleteFunc(slices.Clone(s.unmet), met), wire.OfFreezes, false):
 			return k.errShort(wire.OfFreezes, s.by)
+		case !s.lostFreezes || s.gone || read:
+		case unread(s.by):
+			err = k.errShort(wire.OfFreezes, s.by)
+		default:
+			read, err = true, nil
 		}
 	}
-	return nil
+	return err
 }
 
 // mayLeave passes done nil unless a courier's tallies, or any coordinator's, show that the party's estate would lack something.

@@ -14,8 +14,8 @@ import (
 // So its link is served only once the party has all that it listed (rule 41). That mostly takes no time, or one round trip.
 // The coordinator that knows may not be the one that asks, so a party that has just started also waits for the others (rule 43).
 const (
-	// musterWait is for every listed coordinator to link up and list what it has. Each dials ten times a second, unless there are many.
-	musterWait = time.Second
+	// Every listed coordinator has linkWait to link up, and musterWait to give what it has. Each dials ten times a second, unless there are many.
+	linkWait, musterWait = 500 * time.Millisecond, 2 * time.Second
 	// lossWait is for freezes that tallies prove to be lost. They may be lost for good, so the proof cannot hold for ever.
 	lossWait = time.Minute
 
@@ -96,19 +96,18 @@ func (p *Party) shut(coordinator ident.Peer) string {
 	if why := p.lacks(coordinator); why != "" || p.muster() {
 		return why
 	}
-	return "it has just started, and waits a second for the other coordinators"
+	return "it has just started, and waits a moment for the other coordinators"
 }
 
 // muster reports whether the party has all that every coordinator listed, or has waited long enough for that.
 func (p *Party) muster() bool {
 	if !p.mustered {
-		heard := map[uint16]bool{}
+		linked := map[uint16]bool{}
 		for _, u := range p.unadmitted {
-			if p.lacks(u.Peer) == "" {
-				heard[u.Coordinator] = true
-			}
+			linked[u.Coordinator] = true
 		}
-		p.mustered = len(heard) >= len(p.Manifest().Coordinators) || p.age() >= musterWait
+		p.mustered = p.age() >= musterWait || (len(linked) >= len(p.Manifest().Coordinators) || p.age() >= linkWait) &&
+			!slices.ContainsFunc(p.unadmitted, func(u *unadmitted) bool { return p.lacks(u.Peer) != "" })
 	}
 	return p.mustered
 }

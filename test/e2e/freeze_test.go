@@ -179,7 +179,7 @@ func TestAFreezeStopsTheOldEpochWhileItsSuccessorIsDown(t *testing.T) {
 	c := start(t, twoOfThree(1)).separate().own()
 	next := c.successor(twoOfThree(1)).own()
 	c.handOver(next)
-	c.Kill(next.Parties[:2]...)
+	next.Kill(next.Parties[:2]...)
 	c.MoveTo(next.Cluster, c.Coordinators...)
 	owner := c.sdk(next.ManifestPath())
 	c.Await(func() error {

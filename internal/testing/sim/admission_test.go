@@ -76,7 +76,7 @@ func TestNoRequestIsServedBeforeWhatItsCoordinatorKnows(t *testing.T) {
 					w.settle()
 					release = w.hold(func(pc parcel) bool { return pc.kind == slow && !pc.from().peer.IsParty() })
 				})
-				w.run(5000 * ms)
+				w.run(65_000 * ms) // so that the gate alone holds the requests up, and no tally
 				w.require(w.first(1).party.Status().Ready && !c1.coordinator.Ready(), "the parties are not ready, or their coordinator is")
 				answers, refusals := w.answersTo(c1)
 				w.require(answers == 0 && refusals == 2*w.cluster.Parties, "%d requests are answered, and %d refused", answers, refusals)
