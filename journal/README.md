@@ -93,6 +93,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Operators deal an export, and running parties never do](exporting-keys.md)
 - [Parties certify a freeze, and the certificate is the record](freezing-keys.md)
 - [A coordinator keeps one memo for all epochs, and a party serves it only once it has that](facts.md)
+- [Facts come before requests, from every link](facts-before-requests.md)
 - [A freeze's mark is chosen before its first try](identity-of-freezes.md)
 - [One package asks several parties](asking-several-parties.md)
 - [A call about freezes waits for its answer](waiting-for-freezes.md)

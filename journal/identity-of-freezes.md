@@ -1,6 +1,6 @@
 # A freeze's mark is chosen before its first try
 
-**Stands.** The code is in `client/freeze.go`, `handlers/freezes.go` and `internal/party/freezes/late.go`. Only the chosen options were built; the rest were argued on paper.
+**Stands,** but a freeze with only a seen mark is [now refused](bugs/late-freeze-meets-its-thaw.md). The code is in `client/freeze.go` and `handlers/freezes.go`. Only the chosen options were built; the rest were argued on paper.
 
 ## The problem
 

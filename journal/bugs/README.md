@@ -15,9 +15,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [An old epoch that joins two stale copies can hide a key from its successor](merged-histories-hide-key-from-successor.md)
-- [A party that has lost its place in a coordinator's freezes reads all their names before it serves it](gate-reads-all-names-again.md)
 - [A file of jobs is late on a disk that syncs in 20 ms](file-store-late-on-slower-disk.md)
-- [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
 - [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
 
 ## Shown to have no fix
@@ -277,6 +275,16 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A coordinator gave a lost freeze back to the old epoch, and signed with that key in the successor](successor-lacks-freeze-that-coordinator-kept.md)
 - [A removed cell answered for freezes that it never got](thaw-succeeds-and-key-stays-frozen.md)
 - [A thaw succeeded while lost freezes were given back, and the key then stayed frozen](thaw-undone-while-freezes-return.md)
+- [The gate holds back proof of lost keys, and a label gets a second key](gate-delays-tallies-label-gets-second-key.md)
+- [After a restore, a frozen key signs beside a coordinator that has kept its freeze](frozen-key-signs-beside-coordinator-that-kept-it.md)
+- [After a party restarts, a full note drops its newest freezes for the oldest](note-drops-newest-freeze-after-restart.md)
+- [While a successor is down, a freeze holds nowhere, and the old epoch signs on](freeze-lost-while-successor-is-down.md)
+- [While an old epoch is down, every thaw gets `retry`, and the key signs](refused-thaw-takes-effect.md)
+- [A thaw of a `tr` path succeeds, and does nothing](thaw-of-taproot-output-does-nothing.md)
+- [A party that cannot write one freeze serves no coordinator, and says that it is ready](full-policies-volume-shuts-gate.md)
+- [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
+- [A party that has lost its place in a coordinator's freezes reads all their names before it serves it](gate-reads-all-names-again.md)
+- [A saga demanded a handover from parties that had provably lost a freeze](saga-demands-handover-without-lost-freeze.md)
 
 ### Audit (`ops/audit`, `party/journal`)
 
@@ -428,6 +436,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Installing two policies in order, one cell after the other, raised `stale_policy`](stale-policy-raised-by-orderly-install.md)
 - [Two revisions that each list a lower cell can stop all making and listing of keys](two-lower-cells-in-two-revisions.md)
 - [`outcome_unknown` is said while the parties that hold the signature are up but not ready](unready-holder-not-awaited.md)
+- [After one new grant, a successor can ignore what all the old operators revoke](one-new-grant-hides-old-revocation.md)
+- [A cell added to a successor denies its new clients, and blocks the retirement](new-cell-denies-successors-client.md)
 
 ### Keys and cells (`keys`, `coordinator/desk`, `coordinator/router`)
 

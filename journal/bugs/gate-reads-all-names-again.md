@@ -6,8 +6,10 @@ A coordinator had 9,000 single freezes, and was 80 ms from the parties, there an
 
 **Cause.** A party keeps one place in each coordinator's log. If the log has no such place, the party reads it from the start, 256 names in a round trip, and [its gate](../facts.md) is shut meanwhile. By the code, the same happens at the first start after an upgrade from 0.7.0, when a memo was pruned while the party was away, and when a party restarts that knows of a successor.
 
-**To try.** Larger pages of names, or a few earlier places to fall back on.
+**Fix.** While its gate is shut, a party asks for all the names at once, since no signing shares that link. A note has under 16,384, or 280 KB. Earlier places to fall back on would have mended only the first of those four cases.
 
-**Test.** `TestALogThatHasLostItsLastRecordIsNotReadAgain` in `internal/peers/facts`.
+**Cost.** The same bytes cross, in one message.
 
-State: open
+**Test.** `TestAPartyThatHasLostItsPlaceInALogFindsItInOneTrip` in `internal/peers/facts`.
+
+State: fixed

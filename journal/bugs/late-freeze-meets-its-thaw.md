@@ -6,10 +6,14 @@ A bearer sends a freeze with the key's latest `mark`, repeats it, and thaws the 
 
 **Cause.** Such a request does not say whether it is a repeat or another owner's freeze, which the thaw must not end. So it gets a mark of its own.
 
-**Narrowed.** A freeze with `next_mark`, or with tags, is not affected. Nor is a thaw whose `withstands` is 3. No key signs that should not.
+A model tester then showed it on real processes, with no fault: a freeze that was hedged at two gateways undid the 8th, 38th and 60th thaw.
 
-**To try.** [A second record](../identity-of-freezes.md#a-late-try), for each freeze and each thaw, which says that it succeeded.
+**Fix.** A bearer's freeze with `mark` and no `next_mark` is `invalid`. The parties' check for late copies is deleted. A freeze with no mark is still always obeyed, as the manual says.
 
-**Test.** `TestALateCopyThatOnePartyStoresDuringTheThawDoesNotUndoIt` in `internal/party/freezes`.
+**Weighed.** Deriving the new mark from the one that was seen would keep such programs working. But a restore makes the same mark again, and a lost thaw then ends the new freeze by any clock.
 
-State: open
+**Cost.** Such a program must send `next_mark`. That includes 0.7.0's Go SDK with a token.
+
+**Test.** `TestAFreezeWithOnlyTheLatestMarkIsRefused` and `TestAllTriesWithANextMarkAreOneFreeze` in `internal/node/apiserver`. [Two scripts](../cases/freezes-need-next-mark.patch) now send `next_mark`.
+
+State: fixed

@@ -6,6 +6,6 @@ A key is made on a lossy network. About a second later party 1 still lacks its c
 
 **Cause.** A saga exports a saved disk, as `--offline` does. The real command also compares the backup with the cluster. On real processes, with party 1 cut off between storing a key and its certificate, the backup lacked the key and the command exited with 1, both at once and 1.1 s later. [That script](../cases/export-by-lagging-party.patch) drops all of party 1's traffic, where the saga lost a tenth.
 
-**Fix.** A saga takes no backup from a party that, on a foul network, has confirmed fewer runs than a running peer of its cell. It already took none where the export failed. Every other backup must have what it had to before.
+**Fix.** The saga still restores that backup. If its party had, on a foul network, confirmed fewer runs than a running peer, the ledger drops the labels made since the last rest from what the backup must hold. Skipping such backups was tried first, but it blinded the sagas to `--offline` exports.
 
 State: fixed
