@@ -438,7 +438,7 @@ func TestOnlySoManyFreezesWaitForTheDisk(t *testing.T) {
 	c.make(c.freezing(1))
 	c.gossip()
 	n := c.nodes[6]
-	n.cfg.Memory = int64(unwrittenShare * n.log.size)
+	n.cfg.Memory = unwrittenShare * n.log.size
 	n.disk.SetReadOnly(Dir)
 	for name := 2; name <= 3; name++ {
 		c.expect(c.store(n, c.make(c.freezing(name))), wire.FreezeLater, "cannot write")

@@ -19,8 +19,11 @@ func init() {
 	register[FreezeReply](true)
 }
 
-// The most in one message. MaxFreezeNames is more than a coordinator's memo has records.
-const MaxFreezeRecords, MaxFreezeNames = 256, 1 << 14
+// The most in one message.
+const (
+	MaxFreezeRecords = 256
+	MaxFreezeNames   = 1 << 14 // which is more than a coordinator's memo has
+)
 
 // FreezeStep is what a FreezeCall asks for.
 type FreezeStep uint8
