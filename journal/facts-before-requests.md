@@ -14,9 +14,9 @@ A gate made a party wait for the facts of the coordinator that asked. Testers as
 | Stop for a minute while any linked coordinator is unread | It needs no proof, so any liar or thin link costs every start a minute. |
 | **Stop in the first minute, while tallies prove a loss** | Chosen. |
 | **Go on stopping until one coordinator that gave a proof has been read** | Chosen too. Tallies follow a freeze by a heartbeat, and are sums, so the weight can be made up before the newest record has come. Our first form waited for every such coordinator, and failed `TestACoordinatorThatWithholdsWhatItListsHoldsUpNoOther`. |
-| **Give every listed coordinator 0.5 s to link up, and 2 s to be read** | Chosen too. No tally counts revocations, and without it the first coordinator to dial wins: a saga with one 80 ms away signed with a revoked key. We first waited a second for links, which failed a test that restarts every party and asks a second later. |
+| **Give every listed coordinator 0.5 s to link up, and 2 s to be read** | Chosen too. No tally counts revocations, and without it the first coordinator to dial wins: a saga with one 80 ms away signed with a revoked key. We first waited a second for links, which failed a test that restarts every party and asks a second later. Even half a second failed four tests of rolling restarts, so a party now skips the wait once it has all that a ready peer has. |
 
-What is left: a coordinator that links later than half a second, or a note that takes over a minute to copy. With over 40 coordinators, each dials less often than that.
+What is left: a coordinator that links later than half a second, a note that takes over a minute to copy, and a peer that lies that it is ready. With over 40 coordinators, each dials less often than that.
 
 The sagas had missed all this, since their notes had one page, and the ledger bound a call only by its own coordinator. They now have `heap` and `far`, and a party that starts must know what a coordinator beside it does. On the code before, they find all three faults and the revocation.
 

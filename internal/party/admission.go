@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -24,6 +25,8 @@ const (
 	// What else comes waits, up to these bounds for each link. The rest is lost, as any message may be.
 	maxDeferred, maxDeferredBytes = 64, 64 << 10
 )
+
+const whyUnmustered = "it has just started, and waits a moment for the coordinators"
 
 type admission struct {
 	started    time.Duration // the first tick, since opening the disk may take long
@@ -96,10 +99,11 @@ func (p *Party) shut(coordinator ident.Peer) string {
 	if why := p.lacks(coordinator); why != "" || p.muster() {
 		return why
 	}
-	return "it has just started, and waits a moment for the other coordinators"
+	return whyUnmustered
 }
 
 // muster reports whether the party has all that every coordinator listed, or has waited long enough for that.
+// All that a peer has will do if that is ready, and so has mustered. So only parties that all start together wait.
 func (p *Party) muster() bool {
 	if !p.mustered {
 		linked := map[uint16]bool{}
@@ -107,7 +111,10 @@ func (p *Party) muster() bool {
 			linked[u.Coordinator] = true
 		}
 		p.mustered = p.age() >= musterWait || (len(linked) >= len(p.Manifest().Coordinators) || p.age() >= linkWait) &&
-			!slices.ContainsFunc(p.unadmitted, func(u *unadmitted) bool { return p.lacks(u.Peer) != "" })
+			!slices.ContainsFunc(p.unadmitted, func(u *unadmitted) bool { return p.lacks(u.Peer) != "" }) ||
+			slices.ContainsFunc(p.links.All(), func(l *presence.Link) bool {
+				return l.Peer.IsParty() && l.Beat.Ready && p.policies.HasAllOf(l.Peer) && !p.freezes.Unheard().Has(l.Peer.Party)
+			})
 	}
 	return p.mustered
 }
@@ -123,6 +130,7 @@ func (p *Party) lostFreezes(weight uint64) error {
 
 func (p *Party) tendGates() {
 	p.started = cmp.Or(p.started, p.host.Now())
+	p.muster()
 	for _, u := range slices.Clone(p.unadmitted) {
 		if !p.admit(u) && p.host.Now()-u.since >= gateWait {
 			u.deferred = slices.DeleteFunc(u.deferred, func(m wire.Message) bool { return p.refuseAtGate(u.Peer, m) })

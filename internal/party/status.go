@@ -26,6 +26,8 @@ func (p *Party) unready() string {
 		return p.keys.Hindrance()
 	case !p.freezes.CaughtUp():
 		return p.freezes.Hindrance().Error()
+	case !p.mustered:
+		return whyUnmustered
 	}
 	return ""
 }

@@ -8,7 +8,7 @@ Coordinator 1 had kept 60,000 freezes, and the tallies of a newer key. Every par
 
 **Fix.** Tallies pass the gate. A party that starts also serves no coordinator until the others have had half a second to link up, as [the design](../facts-before-requests.md) explains.
 
-**Cost.** While a listed coordinator is down, a party serves half a second after its start at the earliest.
+**Cost.** While a listed coordinator is down, parties that all start together serve after half a second at the earliest.
 
 **Test.** The saga of this name in `TestSagasThatOnceFailed`.
 
