@@ -53,10 +53,11 @@ func (p *Party) forgetUnadmitted(peer ident.Peer) {
 	p.unadmitted = slices.DeleteFunc(p.unadmitted, func(u *unadmitted) bool { return u.Peer == peer })
 }
 
-// isRequest is false only for the messages that exchange facts, or say how a node is.
+// isRequest is false only for the messages that exchange facts, or say how a node is, and for those that open a
+// stamp. Those answer for no key, and a seat that was opened late would never be joined, and keep closed IDs in doubt.
 func isRequest(message wire.Message) bool {
 	switch m := message.(type) {
-	case *wire.Beat, *wire.StatusQuery, *wire.Listing, *wire.PolicyCopy, *wire.ManifestCopy, *wire.FreezeReply:
+	case *wire.Beat, *wire.StatusQuery, *wire.Listing, *wire.PolicyCopy, *wire.ManifestCopy, *wire.FreezeReply, *wire.OpenSeat, *wire.Join:
 		return false
 	case *wire.FreezeCall:
 		return m.Step != wire.FreezeNames && m.Step != wire.FreezeCopy

@@ -26,8 +26,6 @@ func (p *Party) unready() string {
 		return p.keys.Hindrance()
 	case !p.freezes.CaughtUp():
 		return p.freezes.Hindrance().Error()
-	case !p.mustered:
-		return whyUnmustered
 	}
 	return ""
 }

@@ -50,5 +50,8 @@ func (p *Party) notSigning() string {
 	if p.finishing {
 		return "it is stopping"
 	}
+	if !p.mustered {
+		return whyUnmustered
+	}
 	return p.space.Full()
 }
