@@ -12,7 +12,7 @@ A gate made a party wait for the facts of the coordinator that asked. Testers as
 |---|---|
 | Stop while tallies prove a loss | A proof can be shown for ever, so one dishonest coordinator would stop all signing. |
 | Stop for a minute while any linked coordinator is unread | It needs no proof, so any liar or thin link costs every start a minute. |
-| **Stop in the first minute, while tallies prove a loss** | Chosen. |
+| **Stop in the first minute, while tallies prove a loss** | Chosen. It ends early once every listed coordinator has been read, or freezes that are lost for good would cost every start the whole minute, as two tests showed. |
 | **Go on stopping until one coordinator that gave a proof has been read** | Chosen too. Tallies follow a freeze by a heartbeat, and are sums, so the weight can be made up before the newest record has come. Our first form waited for every such coordinator, and failed `TestACoordinatorThatWithholdsWhatItListsHoldsUpNoOther`. |
 | **Give every listed coordinator 0.5 s to link up, and 2 s to be read** | Chosen too. No tally counts revocations, and without it the first coordinator to dial wins: a saga with one 80 ms away signed with a revoked key. We first waited a second for links, which failed a test that restarts every party and asks a second later. Even half a second failed four tests of rolling restarts, so a party now skips the wait once it has all that a ready peer has. |
 

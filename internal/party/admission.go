@@ -107,12 +107,7 @@ func (p *Party) shut(coordinator ident.Peer) string {
 // All that a peer has will do if that is ready, and so has mustered. So only parties that all start together wait.
 func (p *Party) muster() bool {
 	if !p.mustered {
-		linked := map[uint16]bool{}
-		for _, u := range p.unadmitted {
-			linked[u.Coordinator] = true
-		}
-		p.mustered = p.age() >= musterWait || (len(linked) >= len(p.Manifest().Coordinators) || p.age() >= linkWait) &&
-			!slices.ContainsFunc(p.unadmitted, func(u *unadmitted) bool { return p.lacks(u.Peer) != "" }) ||
+		p.mustered = p.age() >= musterWait || p.hasRead(p.age() < linkWait) ||
 			slices.ContainsFunc(p.links.All(), func(l *presence.Link) bool {
 				return l.Peer.IsParty() && l.Beat.Ready && p.policies.HasAllOf(l.Peer) && !p.freezes.Unheard().Has(l.Peer.Party)
 			})
@@ -122,11 +117,27 @@ func (p *Party) muster() bool {
 
 func (p *Party) age() time.Duration { return p.host.Now() - cmp.Or(p.started, p.host.Now()) }
 
+// hasRead reports whether the party has all that the linked coordinators have listed, and with every, whether those are all.
+func (p *Party) hasRead(every bool) bool {
+	linked := map[uint16]bool{}
+	for _, l := range p.links.All() {
+		if !l.Peer.IsParty() && !l.Down {
+			linked[l.Peer.Coordinator] = true
+		}
+	}
+	return (!every || len(linked) >= len(p.Manifest().Coordinators)) && !slices.ContainsFunc(p.unadmitted, func(u *unadmitted) bool { return p.lacks(u.Peer) != "" })
+}
+
+// lostFreezes is an error while tallies show that the party has lost some, which a coordinator may yet give back.
 func (p *Party) lostFreezes(weight uint64) error {
 	if p.age() >= lossWait {
 		return nil
 	}
-	return p.keys.LostFreezes(weight, func(coordinator ident.Peer) bool { return p.freezes.Unread(coordinator) != nil })
+	err := p.keys.LostFreezes(weight, func(coordinator ident.Peer) bool { return p.freezes.Unread(coordinator) != nil })
+	if err != nil && p.hasRead(true) {
+		return nil
+	}
+	return err
 }
 
 func (p *Party) tendGates() {

@@ -8,7 +8,7 @@ Every party was restored. While they copied 60,000 freezes back from one coordin
 
 **Fix.** In its first minute, a party signs nothing and answers nothing about freezes while four operators' tallies show that it lacks some. See [the design](../facts-before-requests.md).
 
-**Cost.** If freezes are lost for good and a note has counted them, each start costs a minute until that note is deleted. A dishonest coordinator that has kept such tallies can do the same.
+**Cost.** If freezes are lost for good, a note has counted them and a listed coordinator is down, each start costs a minute until that note is deleted. A dishonest coordinator that has kept such tallies can do the same.
 
 **Test.** Two sagas in `TestSagasThatOnceFailed`, of this name and of a revocation. `TestProofOfALostFreezeStopsAPartyOnlyForItsFirstMinute` shows that service comes back.
 
