@@ -26,10 +26,8 @@ const (
 )
 
 // jobRoute chooses the gateways for jobs. Their grades do not suffice, since one that has lost its database still signs request IDs.
+// It needs the lock.
 type jobRoute struct {
-	purse caller.Purse
-
-	mu        sync.Mutex
 	favourite int // the gateway that served last
 	returns   int
 	returnAt  time.Time
@@ -53,21 +51,24 @@ func (c *Client) jobOrder() (links []int, change <-chan struct{}) {
 
 // jobCall is one call's way through the gateways.
 type jobCall struct {
-	route            *jobRoute
+	client           *Client
+	errand           caller.Errand
 	size             int
 	first, favourite int
 	hedgeAfter       time.Duration
 
 	running, tried []int // the latter in this round
 	repeated       int
-	misses         map[int]error // why each gateway's last try gave no answer
+	misses         misses
 }
 
-// begin takes the call's time for each gateway, so that all get their turn however slow answers have been.
-func (r *jobRoute) begin(links []int, size int, share time.Duration) *jobCall {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	j := &jobCall{route: r, size: size, first: r.favourite, favourite: r.favourite, misses: map[int]error{}}
+// beginJob takes the call's time for each gateway, so that all get their turn however slow answers have been.
+func (c *Client) beginJob(links []int, size int, share time.Duration) *jobCall {
+	c.lock()
+	defer c.unlock()
+	c.machine.BeginErrand()
+	r := &c.jobs
+	j := &jobCall{client: c, size: size, first: r.favourite, favourite: r.favourite, misses: misses{}}
 	j.hedgeAfter = max(hedgeAfter, min(r.usual*3/2, share))
 	if before, now := slices.Index(links, r.favourite), time.Now(); before > 0 && now.After(r.returnAt) {
 		j.first = links[r.returns%before]
@@ -89,33 +90,45 @@ func (j *jobCall) next(links []int) int {
 
 // pay reports whether the call may have a try after its first. Its own repeats never keep it from another gateway.
 func (j *jobCall) pay() bool {
-	r := j.route
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.repeated-j.repeated+j.size > repeatRoom || !r.purse.Pay(time.Now()) {
+	c, r := j.client, &j.client.jobs
+	c.lock()
+	defer c.unlock()
+	if r.repeated-j.repeated+j.size > repeatRoom || !c.machine.PayErrand() {
 		return false
 	}
 	r.repeated, j.repeated = r.repeated+j.size, j.repeated+j.size
 	return true
 }
 
-func (j *jobCall) free(room int) {
-	j.route.mu.Lock()
-	defer j.route.mu.Unlock()
-	j.route.repeated, j.repeated = j.route.repeated-room, j.repeated-room
+// ended takes the end of a try.
+func (j *jobCall) ended(link int, paid bool, err error) {
+	now := j.client.lock()
+	defer j.client.unlock()
+	j.running = slices.DeleteFunc(j.running, func(other int) bool { return other == link })
+	if paid {
+		j.client.jobs.repeated, j.repeated = j.client.jobs.repeated-j.size, j.repeated-j.size
+	} else if errors.Is(err, ErrRetry) && errors.Unwrap(err) == nil {
+		j.client.machine.Shed(now, &j.errand, link)
+	}
 }
 
 func (j *jobCall) served(link int, took time.Duration, paid bool) {
-	r := j.route
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	now, r := j.client.lock(), &j.client.jobs
+	defer j.client.unlock()
 	if link != j.favourite { // whose own answer is no news, and must not undo a later move
 		r.favourite, r.returnAt = link, time.Now().Add(returnEvery)
 	}
 	r.usual = (4*r.usual + took) / 5
 	if paid {
-		r.purse.Refund(time.Now(), link)
+		j.client.machine.Refund(now, &j.errand, link)
 	}
+}
+
+func (j *jobCall) close() {
+	j.client.lock()
+	defer j.client.unlock()
+	j.client.jobs.repeated -= j.repeated
+	j.client.machine.EndErrand()
 }
 
 // doubtful reports whether a refusal may be one gateway's own fault, as when the policies do not list its client.
@@ -123,16 +136,15 @@ func doubtful(err error) bool {
 	return errors.Is(err, ErrDenied) && !errors.Is(err, ErrUnfinished) || errors.Is(err, ErrInvalid)
 }
 
-// refusal returns a doubtful one if it is the favourite's. Another's counts
-// only once those that are awaited have failed too, and none says retry.
-func (j *jobCall) refusal(awaited []int) (refusal error) {
-	if err := j.misses[j.favourite]; doubtful(err) {
-		return err
-	}
-	if slices.ContainsFunc(awaited, func(link int) bool { return j.misses[link] == nil }) {
+// misses has why each gateway's last try gave no answer.
+type misses map[int]error
+
+// refusal returns a doubtful one, once those that are awaited have failed too, and none says retry.
+func (m misses) refusal(awaited []int) (refusal error) {
+	if slices.ContainsFunc(awaited, func(link int) bool { return m[link] == nil }) {
 		return nil
 	}
-	for _, err := range j.misses {
+	for _, err := range m {
 		if doubtful(err) {
 			refusal = err
 		} else if errors.Unwrap(err) == nil { // so it is the gateway's word, and no failure on this side
@@ -156,9 +168,8 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 	began := time.Now()
 	deadline, _ := ctx.Deadline()
 	links, change := c.jobOrder()
-	j := c.jobs.begin(links, size, deadline.Sub(began)/time.Duration(len(c.cfg.Coordinators)))
-	defer func() { j.free(j.repeated) }()
-	defer c.jobs.purse.Begin(began)()
+	j := c.beginJob(links, size, deadline.Sub(began)/time.Duration(len(c.cfg.Coordinators)))
+	defer j.close()
 	var tries sync.WaitGroup
 	defer tries.Wait() // they read the caller's message
 	ctx, cancel := context.WithCancel(ctx)
@@ -177,7 +188,7 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 	}
 	var last error
 	for backoff, begun := minBackoff, false; ctx.Err() == nil; links, change = c.jobOrder() {
-		if err := j.refusal(links); err != nil {
+		if err := j.misses.refusal(links); err != nil {
 			return nil, err
 		}
 		t, wait := jobTry[Reply]{link: j.next(links), paid: begun}, backoff
@@ -192,16 +203,13 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 		}
 		select {
 		case end := <-ends:
-			j.running = slices.DeleteFunc(j.running, func(link int) bool { return link == end.link })
-			if end.paid {
-				j.free(size)
-			} else if errors.Is(end.err, ErrRetry) && errors.Unwrap(end.err) == nil {
-				c.jobs.purse.Shed(time.Now(), end.link)
-			}
+			j.ended(end.link, end.paid, end.err)
 			if !expired(ctx) {
 				j.misses[end.link] = end.err
 			}
 			switch {
+			case doubtful(end.err) && end.link == j.favourite:
+				return nil, end.err
 			case doubtful(end.err), errors.Is(end.err, errAbandoned):
 			case !errors.Is(end.err, ErrRetry), errors.Is(end.err, ErrUnfinished):
 				j.served(end.link, end.took, end.paid)
@@ -214,7 +222,7 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 		case <-ctx.Done():
 		}
 	}
-	if err := j.refusal(nil); err != nil {
+	if err := j.misses.refusal(nil); err != nil {
 		return nil, err
 	}
 	if last == nil && len(j.running) > 0 {
@@ -230,12 +238,17 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 func (c *Client) tryJob(ctx context.Context, link, size int, within time.Duration, call func(context.Context, pb.SignerClient) error) error {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	for {
+	c.open(ctx, link)
+	return c.holding(ctx, link, size, func(conn *line.Conn) error { return call(ctx, conn.API) })
+}
+
+// open has a link dialed, and waits until that has succeeded or failed.
+func (c *Client) open(ctx context.Context, link int) {
+	for ctx.Err() == nil {
 		c.machine.Need(c.lock(), link)
 		opening, change := c.machine.Link(link).Grade == caller.Opening && !c.closed, c.change
-		c.unlock()
-		if !opening || ctx.Err() != nil {
-			return c.holding(ctx, link, size, func(conn *line.Conn) error { return call(ctx, conn.API) })
+		if c.unlock(); !opening {
+			return
 		}
 		select {
 		case <-change:

@@ -12,9 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -26,8 +24,6 @@ import (
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/party"
-	"keelway.example/oncesig/internal/party/results"
-	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -48,6 +44,9 @@ type Evidence struct {
 	// Receipt, if set, is where to write one, for the check in another cell.
 	Receipt string
 
+	// Export, if set, first makes the backups and the audit export, and names them in the evidence.
+	Export func(*Evidence) error
+
 	Progress func(doing string, done, total int) // may be nil
 }
 
@@ -62,6 +61,7 @@ type side struct {
 	backup.Operator
 	cfg     config.Party
 	inForce *manifest.Manifest // which may be later than the host's file
+	holding *oncall.Holding    // of a successor's party
 }
 
 func load(path string) (s *side, err error) {
@@ -96,6 +96,14 @@ func Check(ctx context.Context, x Evidence, now time.Time) ([]Item, error) {
 	case old == nil && (x.OldBackup != "" || x.OldAudit != ""):
 		return nil, errors.New("--old-backup and --old-audit go with --old-config")
 	}
+	if next != nil { // first, so that keys made meanwhile do not count against the backup
+		next.holding = oncall.AskHolding(ctx, next.Operator, &next.cfg, x.Gone...)
+	}
+	if x.Export != nil {
+		if err := x.Export(&x); err != nil {
+			return nil, fmt.Errorf("do not retire the old epoch: an export failed: %w", err)
+		}
+	}
 	items, sides := x.checkHere(ctx, next, old, now), slices.DeleteFunc([]*side{old, next}, func(s *side) bool { return s == nil })
 	if x.Receipt != "" {
 		return items, writeReceipt(x.Receipt, items, sides, now)
@@ -128,12 +136,11 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	add("the new policy keeps the old epoch's revocations", cmp.Or(err, oncall.KeepsRevocations(&running)))
 	compare := next.covered
 	if unready == nil { // the lists are compared with the backup, so the party must have all of that
-		holding := oncall.AskHolding(ctx, next.Operator, &next.cfg, x.Gone...)
 		compare = func(ctx context.Context, r *backup.Report) error {
-			if err := holding.Compare(ctx, r); err != nil {
+			if err := next.holding.Compare(ctx, r); err != nil {
 				return err
 			}
-			return holding.CompareNotes(ctx, false)
+			return next.holding.CompareNotes(ctx, false)
 		}
 	}
 	held, err := x.verify(ctx, next, x.Backup, "--backup", compare)
@@ -302,66 +309,28 @@ func (s *side) exported(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	source := audit.Source{Secret: s.Secret, Cell: s.Cell, DataDir: s.cfg.DataDir, Copy: true}
-	rest, err := audit.Export(ctx, io.Discard, source, audit.Options{After: cursor})
+	rest, err := audit.Export(ctx, io.Discard, s.source(), audit.Options{After: cursor})
 	if err == nil && (rest.Restarted || rest.Groups > cursor.Overlap()) {
 		err = errors.New("its journal goes on after that export; run `oncesig audit export` again")
 	}
 	return err
 }
 
-// quiet goes by the last write to the results. The journal also grows with each operator's change of policy.
+func (s *side) source() audit.Source {
+	return audit.Source{Secret: s.Secret, Cell: s.Cell, DataDir: s.cfg.DataDir, Copy: true}
+}
+
 func (s *side) quiet(keep *time.Duration, now time.Time) error {
 	if keep == nil {
 		keep = new(cmp.Or(s.cfg.Retention.Duration, party.DefaultTuning(config.DefaultPool).Retention))
 	}
-	var last write
-	if err := cmp.Or(disk.CheckVolume(s.cfg.DataDir, s.cfg.VolumeNote()), disk.CheckMounts(s.cfg.DataDir, results.Dir), s.seek(&last, results.Dir, 0)); err != nil {
+	last, err := audit.LastClaim(s.source())
+	if err := cmp.Or(disk.CheckVolume(s.cfg.DataDir, s.cfg.VolumeNote()), err); err != nil {
 		return fmt.Errorf("when it last signed cannot be told: %w", err)
 	}
-	if until := last.at.Add(*keep); until.After(now) {
-		return fmt.Errorf("it last signed at %s, by %s, so wait until %s; every coordinator must have the successor's manifest",
-			last.at.UTC().Format(time.RFC3339), last.name, until.UTC().Format(time.RFC3339))
+	if until := last.Add(*keep); until.After(now) {
+		return fmt.Errorf("it last signed at %s, so wait until %s; every coordinator must have the successor's manifest",
+			last.UTC().Format(time.RFC3339), until.UTC().Format(time.RFC3339))
 	}
 	return nil
-}
-
-// write is when a file was last written.
-type write struct {
-	name string
-	at   time.Time
-}
-
-// maxDepth is more than a party makes, and ends a loop of links.
-const maxDepth = 4
-
-// seek finds the last write under a name. It follows links, since any directory or file may
-// be on another volume. A link that leads nowhere is an error: its volume may only be unmounted.
-func (s *side) seek(last *write, name string, depth int) error {
-	path := filepath.Join(s.cfg.DataDir, name)
-	info, err := os.Stat(path)
-	switch _, linkErr := os.Lstat(path); {
-	case errors.Is(linkErr, fs.ErrNotExist): // it was never written, or has just expired
-		_, err := os.Stat(s.cfg.DataDir)
-		return err
-	case err != nil:
-		return err
-	case !info.IsDir():
-		if !upkeep(name) && info.ModTime().After(last.at) {
-			*last = write{name, info.ModTime()}
-		}
-		return nil
-	case depth == maxDepth:
-		return fmt.Errorf("%s is nested too deep", path)
-	}
-	entries, err := os.ReadDir(path)
-	for _, entry := range entries {
-		err = cmp.Or(err, s.seek(last, filepath.Join(name, entry.Name()), depth+1))
-	}
-	return err
-}
-
-// upkeep reports whether a party writes that file while it signs nothing.
-func upkeep(name string) bool {
-	return filepath.Base(name) == space.Anchor || filepath.Ext(name) == ".age" || filepath.Ext(name) == ".idx"
 }

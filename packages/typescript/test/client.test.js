@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { createHmac } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
@@ -356,14 +357,16 @@ test("keys are derived offline as the Go SDK derives them", () => {
   assert.throws(() => oncesig.deriveKey(key, "0", "bitcoin"), oncesig.Invalid);
 });
 
+const secretOf = (root) => `root = '${root}'\ncheck = '${createHmac("sha256", Buffer.from(root, "hex")).update("\x13check client secret").digest("hex").slice(0, 16)}'`;
+
 test("an approver makes the published approvals, and refuses what it cannot read", () => {
   const vectors = JSON.parse(readFileSync(new URL("../../../api/approval-vectors.json", import.meta.url), "utf8"));
-  const settings = { secret: `root = '${vectors.approver_root}'`, manifest: JSON.stringify(vectors.manifest), client: vectors.client };
+  const settings = { secret: secretOf(vectors.approver_root), manifest: JSON.stringify(vectors.manifest), client: vectors.client };
   for (const { manifest, approval, message, path, ...rest } of vectors.jobs) {
     const approver = new oncesig.Approver({ ...settings, manifest: JSON.stringify(manifest) });
     assert.equal(Buffer.from(approver.approve({ ...rest, path: path?.normalize("NFD"), message: Buffer.from(message, "hex") })).toString("hex"), approval);
   }
-  for (const bad of [{ secret: "risk.secret" }, { secret: `root = '${vectors.root}'` }, { client: "payments" }, { manifest: "version = 1" }, { manifest: "null" }, { manifest: "{}" }]) {
+  for (const bad of [{ secret: "risk.secret" }, { secret: secretOf(vectors.root) }, { client: "payments" }, { manifest: "version = 1" }, { manifest: "null" }, { manifest: "{}" }]) {
     assert.throws(() => new oncesig.Approver({ ...settings, ...bad }), oncesig.Invalid);
   }
   assert.throws(() => new oncesig.Approver(settings).approve({ ...job, path: "" }), oncesig.Invalid);
@@ -404,4 +407,29 @@ test("a freeze keeps its marks through its tries, and a thaw ends only what it f
   assert.deepEqual(sent, [["new 1", "why"], ["new 1", "why"], ["new 2", "why"], ["old 3", undefined], ["old 3", undefined]]);
   await assert.rejects(client.frozen([{ key }, { key, path: "a" }]), oncesig.BadReply);
   for (const targets of [[], [{ key, path: "" }], [{ key: "alice" }]]) await assert.rejects(client.freeze(targets), oncesig.Invalid);
+});
+
+test("the event loop turns between two Taproot checks", async (t) => {
+  const jobs = Array.from({ length: 50 }, (_, i) => ({ ...job, job: `${i}`, key: "f9308a019258c31049344f85f89d5229b531c845836f99b08601f113bce036f9" }));
+  let turns;
+  t.mock.method(globalThis, "fetch", async (_, { body }) => ((turns = 0), Response.json(signAll(JSON.parse(body)))));
+  let ended = false;
+  void clientOf([await gateway(t)], { jobSpace: "ours", curve: "secp256k1" }).signBatch(jobs).finally(() => (ended = true));
+  for (; !ended; turns++) await new Promise(setImmediate);
+  assert.ok(turns >= 50, `${turns} turns`);
+});
+
+test("repeats keep to a budget, which no freeze waits for", async (t) => {
+  t.mock.method(performance, "now", () => 0); // so nothing trickles in
+  const [busy, other] = [await gateway(t, () => ({ code: "retry" })), await gateway(t, (body) => (body.keys ? { states: [{}] } : { code: "retry" }))];
+  const client = clientOf([busy, other], { jobSpace: "ours", timeout: 1000, hedgeAfter: 10 });
+  await Promise.all(Array.from({ length: 50 }, () => assert.rejects(client.lookup(job), oncesig.Retry)));
+  assert.ok(busy.got.length + other.got.length <= 50 + 32 + 5, `${busy.got.length + other.got.length} tries`);
+  assert.equal((await client.frozen([{ key }]))[0].frozen, false);
+});
+
+test("repeats that are answered pay for more", async (t) => {
+  t.mock.method(performance, "now", () => 0);
+  const client = clientOf([await gateway(t, () => ({ code: "retry" })), await gateway(t)], { jobSpace: "ours" });
+  assert.deepEqual(await Promise.all(Array.from({ length: 60 }, () => client.lookup(job))), Array(60).fill(signatureOf(job.message)));
 });

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/rows"
@@ -45,8 +46,8 @@ With --events there is a row for each key, and "parties" says who recorded it:
   - policy: every party, when it learns of a version. That operator's own party adds
     each entry that the version has or drops.
 
-A party with a new or old disk records the policies again. To see the events of a
-child's parent too, give --key PARENT --path PATH.
+A party with a new or old disk records the policies again. To see the events of the
+keys above a child too, give --key PARENT --path PATH.
 
 A row has the time, client, coordinator, signers, key, path, derived address, message
 hash and request ID.
@@ -64,8 +65,9 @@ exits with 1 if that could be a signature:
   - uncovered: Two parties of a cell leave out the same time, between --since and
     --until. Their journals were lost after their last exports, or their exports begin
     too late or end too soon. Without those flags, that is over an hour from the others'.
+    Or a party has dealt to a successor that the manifest lacks.
 
-It also says up to what time each cell's exports go.`,
+It also says what time each cell's exports cover.`,
 		Example: `  oncesig audit find --manifest manifest.toml --in payment.bin exports
   oncesig audit find --manifest manifest.toml --address $ADDRESS --since 24h --format csv exports
   oncesig audit find --manifest manifest.toml --job payout-1042 exports
@@ -77,17 +79,17 @@ It also says up to what time each cell's exports go.`,
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
 	filters, span, names := addQueryFlags(cmd), addSpanFlags(cmd), addNameFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		query, filtersErr := filters.read(cmd)
+		m, err := manifest.Load(*manifestPath)
+		if err != nil {
+			return err
+		}
+		query, filtersErr := filters.read(cmd, client.Curve(m.Binding.Curve()))
 		write, err := span.read(&query.Since, &query.Until)
 		if query.Limit = span.limit; filtersErr != nil || err != nil {
 			return errors.Join(filtersErr, err)
 		}
 		for _, cell := range *without {
 			query.Ended = append(query.Ended, ident.Cell(min(cell, math.MaxUint16)))
-		}
-		m, err := manifest.Load(*manifestPath)
-		if err != nil {
-			return err
 		}
 		if err := names.resolve(cmd, m, &query); err != nil {
 			return err
@@ -103,8 +105,15 @@ It also says up to what time each cell's exports go.`,
 		if table.Len == 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), "nothing in these exports matches")
 		}
+		if query.Events && query.Path == "" && (query.Address != nil || query.Key != nil) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "this lacks any disabling of a child, and what befell the keys above one; for those, give --key PARENT --path PATH")
+		}
 		for _, cell := range slices.Sorted(maps.Keys(found.Ends)) {
-			fmt.Fprintf(cmd.ErrOrStderr(), "cell %d's exports may lack what happened after %s\n", cell, found.Ends[cell].Format(time.RFC3339Nano))
+			span := "after " + found.Ends[cell].Format(time.RFC3339Nano)
+			if begins, late := found.Begins[cell]; late {
+				span += ", or before " + begins.Format(time.RFC3339Nano)
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "cell %d's exports may lack what happened %s\n", cell, span)
 		}
 		return cmp.Or(write(table, cmd.OutOrStdout()), reportMissing(cmd.ErrOrStderr(), missing))
 	}
@@ -128,12 +137,12 @@ func addQueryFlags(cmd *cobra.Command) *queryFlags {
 	flags.StringVar(&f.hash, "message-hash", "", "the message's SHA-256, in `HEX`")
 	flags.StringVar(&f.requestID, "request-id", "", "a request `ID`")
 	cmd.Flag("path").Usage = "only the child at `PATH`"
-	cmd.MarkFlagsMutuallyExclusive("message", "in", "message-hash", "events")
+	cmd.MarkFlagsMutuallyExclusive("message", "message-hex", "in", "message-hash", "events")
 	cmd.MarkFlagsMutuallyExclusive("request-id", "events")
 	return f
 }
 
-func (f *queryFlags) read(cmd *cobra.Command) (rows.Query, error) {
+func (f *queryFlags) read(cmd *cobra.Command, on client.Curve) (rows.Query, error) {
 	q := rows.Query{Events: f.events, Path: pb.Label(f.path.String())}
 	var errs []error
 	if f.key != "" {
@@ -148,8 +157,8 @@ func (f *queryFlags) read(cmd *cobra.Command) (rows.Query, error) {
 		q.MessageHash = new(ident.Digest)
 		errs = append(errs, parseHex(q.MessageHash[:], "message-hash", f.hash, "sha256sum"))
 	}
-	if cmd.Flags().Changed("message") || cmd.Flags().Changed("in") {
-		message, err := f.message.Read(cmd)
+	if f.message.Given(cmd) {
+		message, err := f.message.Read(cmd, on)
 		q.MessageHash = new(ident.Digest(sha256.Sum256(message)))
 		errs = append(errs, err)
 	}
