@@ -112,7 +112,7 @@ func (p *Party) reach() []wire.Reach {
 // listLanes sends the lanes to the coordinators that do not have the newest list.
 func (p *Party) listLanes() {
 	for _, l := range p.links.All() {
-		if !l.Peer.IsParty() && l.Heard() && l.Beat.Lanes != p.lanes.Version() && l.Lag(p.host.Now()) < presence.Period {
+		if !l.Peer.IsParty() && l.Heard() && l.Beat.Lanes != p.lanes.Version() && p.unadmittedLink(l.Peer) == nil && l.Lag(p.host.Now()) < presence.Period {
 			p.host.Send(l.Peer, p.lanes.List())
 		}
 	}
