@@ -282,6 +282,10 @@ func TestAForkedSignerDoesNotPassForEnded(t *testing.T) {
 			}
 		}
 		w.run(3 * time.Second)
+		for p := range set(5, 6, 7).All() { // c1 hears of them only through the others, which takes a beat longer
+			w.first(p).pause()
+		}
+		w.run(100 * ms)
 		r, _ := w.inDoubt(c1)
 		early := w.ask(c2, r)
 		w.cuts = nil
