@@ -77,7 +77,9 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 		k.lookUp(q, m.Lowest, k.flagFrozen("", answer), func(l look) wire.KeyAnswer { return k.find(gate, m.Client, find, l) })
 	case m.Kind == wire.QueryFindAll && codec.Decode(m.Request, findAll.Fields) == nil && approved(findAll.Digest(cluster)) &&
 		mayAsk(gate, m.Client, findAll):
-		k.lookUp(toFind(findAll), m.Lowest, k.markFrozen(findAll, answer), func(l look) wire.KeyAnswer { return k.findAll(gate, m.Client, findAll, l) })
+		k.derive(gate, findAll.Readable, func(signers []frost.Child) {
+			k.lookUp(toFind(findAll), m.Lowest, k.markFrozen(findAll, answer), func(l look) wire.KeyAnswer { return k.findAll(gate, m.Client, findAll, signers, l) })
+		})
 	case m.Kind == wire.QueryList && codec.Decode(m.Request, list.Fields) == nil && approved(list.Digest(cluster)):
 		k.list(gate, m.Client, list, m.Lowest, k.flagFrozen("", answer))
 	case m.Kind == wire.QueryVouch && codec.Decode(m.Request, vouch.Fields) == nil && approved(vouch.Digest(cluster)):
@@ -208,7 +210,21 @@ func (k *Holder) made(gate *policy.Gate, client ident.Client, r service.CreateKe
 	return a
 }
 
-func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindKeys, l look) wire.KeyAnswer {
+// derive passes then the key that signs for each of some paths, or its parent if no policy could tell them apart. A page of them is too slow for a step.
+func (k *Holder) derive(gate *policy.Gate, keys []service.GetKey, then func([]frost.Child)) {
+	orders, signers := make([]frost.Order, len(keys)), make([]frost.Child, len(keys))
+	for i, key := range keys {
+		orders[i], signers[i] = frost.Order{Key: curve.Encoded(key.ID), Path: key.Path}, frost.Child{Key: curve.Encoded(key.ID)}
+	}
+	if !gate.DisablesAny() || !slices.ContainsFunc(keys, func(key service.GetKey) bool { return key.Path != "" }) {
+		then(signers)
+		return
+	}
+	binding := k.cfg.Manifest.Binding
+	k.host.Work(host.Refill, func() { signers = binding.SignersOf(orders) }, func() { then(signers) })
+}
+
+func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindKeys, signers []frost.Child, l look) wire.KeyAnswer {
 	a := wire.KeyAnswer{Keys: make([]wire.KeyEntry, r.Len()), Each: make([]wire.KeyVerdict, r.Len())}
 	for i, name := range r.Names {
 		one := wire.KeyAnswer{Verdict: wire.KeyDenied}
@@ -219,7 +235,7 @@ func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindK
 		copy(a.Keys[i:], one.Keys)
 	}
 	for i, key := range r.Readable {
-		one := k.readable(gate, client, key, l)
+		one := k.readable(gate, client, key, signers[i], l)
 		a.Each[len(r.Names)+i] = one.Verdict
 		copy(a.Keys[len(r.Names)+i:], one.Keys)
 	}
@@ -282,20 +298,15 @@ func (k *Holder) flagFrozen(path string, answer answerer) answerer {
 }
 
 // readable describes a key only to a client that would be shown its stored signatures.
-func (k *Holder) readable(gate *policy.Gate, client ident.Client, r service.GetKey, l look) wire.KeyAnswer {
+func (k *Holder) readable(gate *policy.Gate, client ident.Client, r service.GetKey, signer frost.Child, l look) wire.KeyAnswer {
 	a := k.describe(gate, client, l.Find(r.ID), l.sure)
 	if len(a.Keys) == 0 {
 		return a
 	}
-	signer := frost.Child{Key: curve.Encoded(r.ID)}
-	var err error
-	if r.Path != "" && gate.DisablesAny() {
-		signer, err = k.cfg.Manifest.Binding.ChildOf(signer.Key, r.Path)
-	}
 	switch cause := gate.MayRead(client, r.ID, ident.Key(signer.Key), a.Keys[0].Group, signer.Via...); {
 	case cause == policy.Disabled:
 		return wire.KeyAnswer{Verdict: wire.KeyDisabled}
-	case cause != policy.Allowed, err != nil:
+	case cause != policy.Allowed, signer.Key.IsIdentity():
 		return wire.KeyAnswer{Verdict: wire.KeyDenied}
 	}
 	return a

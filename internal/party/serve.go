@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/lane"
 	"keelway.example/oncesig/internal/party/requests"
@@ -20,6 +21,7 @@ func (p *Party) serveRequests() {
 		Cluster: p.cluster.ID, Cell: p.self.Cell, Secret: cfg.Secret.Sealing().Derive("name fingerprint"),
 		Keys: p.keys, Gate: func() check.Gate { return p.policies.gate.Load() }, Explain: p.policies.Explain,
 		Frozen: p.freezes.Table.Frozen, Withdrawn: p.keys.Withdrawn, Binding: cfg.Manifest.Binding,
+		Work: func(job, done func()) { p.host.Work(host.Refill, job, done) },
 	})
 	p.lanes = lane.New(lane.Config{
 		Host: p.host, Incarnation: cfg.Incarnation, Threshold: p.cluster.Threshold, Binding: cfg.Manifest.Binding,

@@ -82,7 +82,7 @@ func (d *Desk) Read(q *freeze.Query, call *Call, done func(service.Shown, *servi
 	d.start(wire.FreezeCall{Step: wire.FreezeRead, Request: codec.Append(nil, q.Fields)}, call, &poll{
 		hear: func(p ident.Party, m *wire.FreezeReply) bool {
 			digest := m.States.Digest(d.epoch.Cluster().ID, q)
-			last = service.Shown{States: m.States, By: said[digest].By}
+			last = service.Shown{States: m.States, By: said[digest].By, Clocks: append(said[digest].Clocks, time.UnixMilli(m.Clock))}
 			enough := d.collect(freeze.Shown, digest, &last.By, d.epoch.Threshold)(p, m)
 			said[digest], reasons[p] = last, m.Reasons
 			return enough

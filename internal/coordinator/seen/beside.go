@@ -54,8 +54,9 @@ type beside struct {
 
 	found   fs.FileInfo   // when it was last read or written
 	written ident.Edition // the version, if this process wrote that
-	unread  error
-	failing bool
+	damage  error         // that has yet to be logged
+	unread  error         // why it could not be read at all
+	err     error         // of the last write
 }
 
 func besides(path string, memo *facts.Memo) []*beside {
@@ -113,16 +114,17 @@ func recallFiles(memo *facts.Memo, items [][]byte) error {
 }
 
 // read merges in a file that this process has not seen, since its volume may be mounted at any time.
-// It does without a damaged one, since the parties most likely have every fact.
+// It does without a damaged one, since the parties most likely have every fact. One that it cannot read may be sound, and is tried again.
 func (b *beside) read() {
 	info, err := os.Stat(b.path)
 	if err == nil && b.found != nil && os.SameFile(info, b.found) && info.ModTime().Equal(b.found.ModTime()) {
 		return
 	}
-	if b.found, b.written = info, (ident.Edition{}); err != nil {
+	if b.found, b.written = info, (ident.Edition{}); errors.Is(err, fs.ErrNotExist) {
+		b.unread = nil
 		return
 	}
-	_, b.unread = textfile.Load(besideFormat, b.path, func(data []byte) (all parts, err error) {
+	_, err = textfile.Load(besideFormat, b.path, func(data []byte) (all parts, err error) {
 		end := max(len(data)-sha256.Size, 0)
 		if sum := sha256.Sum256(data[:end]); !bytes.Equal(sum[:], data[end:]) {
 			return nil, errors.New("it is damaged")
@@ -133,26 +135,32 @@ func (b *beside) read() {
 		}
 		return all, err
 	})
+	if _, failed := errors.AsType[*fs.PathError](err); failed {
+		b.found, b.unread = nil, err
+	} else {
+		b.unread, b.damage = nil, err
+	}
 }
 
-func (b *beside) write(log *slog.Logger) {
-	if b.unread != nil {
-		log.Warn("a file beside the note of keys is unreadable; its facts will be copied from the parties again", "err", b.unread)
-		b.unread = nil
+// write leaves a file alone until it has been read.
+func (b *beside) write(log *slog.Logger) error {
+	if b.damage != nil {
+		log.Warn("a file beside the note of keys is damaged; its facts will be copied from the parties again", "err", b.damage)
+		b.damage = nil
 	}
-	version := b.version()
-	if version == b.written {
-		return
+	err := b.unread
+	if version := b.version(); err == nil && version != b.written {
+		all := b.gather()
+		data := codec.Append(nil, all.fields)
+		sum := sha256.Sum256(data)
+		if err = besideFormat.Replace(b.path, append(data, sum[:]...)); err == nil {
+			b.found, _ = os.Stat(b.path) // or else it is read again
+			b.written = version
+		}
 	}
-	all := b.gather()
-	data := codec.Append(nil, all.fields)
-	sum := sha256.Sum256(data)
-	err := besideFormat.Replace(b.path, append(data, sum[:]...))
-	if err != nil && !b.failing {
-		log.Error("cannot write beside the note of keys; set keys_note to a file in a directory that it can write", "err", err)
+	if err != nil && b.err == nil {
+		log.Error("cannot keep a file beside the note of keys, so no key can be made here; mend that file or its directory", "err", err)
 	}
-	if b.failing = err != nil; !b.failing {
-		b.found, _ = os.Stat(b.path) // or else it is read again
-		b.written = version
-	}
+	b.err = err
+	return err
 }

@@ -160,13 +160,14 @@ func (n *Note) Keep(ctx context.Context, log *slog.Logger) {
 		if err != nil && !failing {
 			log.Error("cannot write the note of keys, so no key can be made here; set keys_note to a file that it can write", "err", err)
 		}
+		outcome := err
 		for _, b := range n.besides {
 			if !n.Facts.Blind.Load() {
-				b.write(log)
+				outcome = cmp.Or(outcome, b.write(log))
 			}
 		}
 		n.mu.Lock()
-		w.err, n.err = err, err
+		w.err, n.err = outcome, outcome
 		n.mu.Unlock()
 		close(w.done)
 		if !n.await(ctx) {

@@ -89,7 +89,7 @@ func TestAVolumeThatComesLateGivesAndGetsFreezes(t *testing.T) {
 		volume, mounted := t.TempDir(), filepath.Join(t.TempDir(), "state")
 		before := load(t, filepath.Join(volume, "note"))
 		must(t, before.Facts.RecallFreezes(freezing(1)[:held]))
-		before.besides[0].write(slog.Default())
+		must(t, before.besides[0].write(slog.Default()))
 		must(t, os.WriteFile(before.path, encode(before.Facts), 0o600))
 
 		n := keep(t, filepath.Join(mounted, "note"))
@@ -127,5 +127,30 @@ func TestTheNoteOfAnEarlierReleaseOpensWholeAndIsMadePrivate(t *testing.T) {
 	}
 	if info, err := os.Stat(path + FreezesSuffix); err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("the freezes are in %v: %v", info.Mode(), err)
+	}
+}
+
+func TestFreezesThatCannotBeReadAreNotOverwrittenAndTheNoteFails(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "note")
+	file := path + FreezesSuffix
+	before := load(t, path)
+	must(t, before.Facts.RecallFreezes(freezing(1)))
+	must(t, before.besides[0].write(slog.Default()))
+	must(t, os.Rename(file, file+".aside"))
+	must(t, os.Symlink(file, file)) // which even root cannot open
+
+	n := keep(t, path)
+	must(t, n.Facts.RecallFreezes(freezing(2)))
+	if n.Sync(t.Context()) == nil || n.Err() == nil {
+		t.Error("it is synced")
+	}
+	if _, err := os.Readlink(file); err != nil {
+		t.Fatal("the file is overwritten")
+	}
+	must(t, os.Rename(file+".aside", file))
+	for n.Sync(t.Context()) != nil { // the first may have looked before
+	}
+	if got := freezes(load(t, path)); got != 2 || n.Err() != nil {
+		t.Errorf("it has %d freezes: %v", got, n.Err())
 	}
 }

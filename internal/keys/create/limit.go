@@ -84,7 +84,7 @@ func (k *Maker) mayPassCap(v *store.View, count keyCount, run *dkg.Run, like int
 }
 
 func (k *Maker) withinOwnLimit(v *store.View, count keyCount, run *dkg.Run, beside int) error {
-	client := k.Gate().Own().Client(run.Client)
+	client := k.Gate().Entry(run.Client)
 	if client.MaxKeys == 0 {
 		return nil
 	}

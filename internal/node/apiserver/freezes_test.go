@@ -21,6 +21,7 @@ const slowTrip = 850 * time.Millisecond
 
 // slowParties hold one target's state, and take a slowTrip for each step.
 type slowParties struct {
+	skews []time.Duration // of their clocks
 	service.Keys
 	mu    sync.Mutex
 	state freeze.State
@@ -57,7 +58,11 @@ func (s *slowParties) FindAll(ctx context.Context, r service.FindKeys, a service
 
 func (s *slowParties) States(context.Context, freeze.Query, service.Approval) (service.Shown, error) {
 	time.Sleep(slowTrip)
-	return service.Shown{States: freeze.States{s.held()}}, nil
+	shown := service.Shown{States: freeze.States{s.held()}}
+	for _, skew := range s.skews {
+		shown.Clocks = append(shown.Clocks, time.Now().Add(skew))
+	}
+	return shown, nil
 }
 
 func (s *slowParties) Certify(_ context.Context, ch freeze.Change, _ service.Approval) (*freeze.Record, error) {
@@ -152,4 +157,24 @@ func TestAFreezeWithOnlyTheLatestMarkIsRefused(t *testing.T) {
 			t.Error("the key is frozen")
 		}
 	})
+}
+
+func TestAGatewaysMarksGoByTheMedianClock(t *testing.T) {
+	const hour = time.Hour
+	for want, skews := range map[time.Duration][]time.Duration{hour: {hour, hour, hour, -hour}, -hour: {-hour, -hour, -hour, 0}, 0: {hour, hour, 0, 0}} {
+		t.Run(want.String(), func(t *testing.T) {
+			virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+				time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)))
+				parties := &slowParties{Keys: cluster, skews: skews}
+				r := rigOf(t, cluster, func(cfg *apiserver.Config) { cfg.Freezer = parties })
+				at := func(d time.Duration) freeze.Mark {
+					return freeze.Query{}.Freezing(make(freeze.States, 1), freeze.Nonce{}, time.Now().Add(want+d)).Marks[0]
+				}
+				r.do("POST", "/v1/freeze", fmt.Sprintf(`{"keys": [{"key": "%v"}]}`, r.key))
+				if mark := parties.held().Mark; !mark.After(at(-time.Minute)) || mark.After(at(time.Minute)) {
+					t.Errorf("with clocks %v ahead, the mark is %x, and not near %x", skews, mark, at(0))
+				}
+			})
+		})
+	}
 }

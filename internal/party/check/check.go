@@ -51,6 +51,8 @@ type Config struct {
 	Frozen func(group string, key ident.Key, path string) (bool, error)
 	// Withdrawn, unless nil, is [keys.Holder.Withdrawn].
 	Withdrawn func(*keys.Share) (bool, error)
+	// Work, unless nil, runs a job that derives keys, and then a step.
+	Work func(job, done func())
 	// Gate and Explain, which logs a refusal, are called in jobs.
 	Gate    func() Gate
 	Explain func(cause policy.Cause, client ident.Client, key ident.Key, id ident.RequestID)
@@ -64,6 +66,7 @@ const warmEvery = 16
 type Checker struct {
 	Config
 	fingerprinter *approval.Key
+	children      children
 	spared        int // publications whose keys were neither in RAM nor needed; for steps only
 }
 
@@ -99,6 +102,8 @@ type Request struct {
 	Share   *keys.Share
 	Signer  ident.Key
 	Via     []curve.Encoded // as in [frost.Child]
+
+	patient bool // Load will follow, so a child that is not at hand can wait for that
 }
 
 // Row is what a check makes of one request.
@@ -174,6 +179,9 @@ func (c *Checker) Check(rows []Row, request func(int) Request) *Checked {
 	if len(rows) > 0 && !requests[0].Claimed {
 		c.Keys.Expect(len(rows), false, func(i int) *ident.Key { return &requests[i].Key })
 	}
+	for i := range requests {
+		requests[i].patient = true
+	}
 	k.judge(requests)
 	return k
 }
@@ -214,9 +222,9 @@ func (k *Checked) judge(requests []Request) {
 	}
 }
 
-// coldGuess reports whether a request is a lookup whose result MayRead may have to judge by a key that is not in RAM.
+// coldGuess reports whether a request is a lookup whose result MayRead may have to judge by a key that is not at hand.
 func (c *Checker) coldGuess(r *Request, row *Row) bool {
-	return r.Deed == Lookup && row.Allowed && r.Key != ident.Key{} && c.Keys.Find(r.Key) == nil
+	return r.Deed == Lookup && row.Allowed && r.Key != ident.Key{} && !c.Has(Use{r.Key, r.Path})
 }
 
 // Load is a step. It reads the keys that were not in RAM, judges their requests again, and calls done.
@@ -228,14 +236,14 @@ func (k *Checked) Load(done func()) {
 		return
 	}
 	var rows []int
-	var ids []ident.Key
+	var uses []Use
 	for i := range k.Rows {
 		if r := k.request(i); k.Rows[i].Verdict == wire.Unsure || k.checker.coldGuess(&r, &k.Rows[i]) {
 			rows = append(rows, i)
-			ids = append(ids, r.Key)
+			uses = append(uses, Use{r.Key, r.Path})
 		}
 	}
-	k.checker.Keys.Load(ids, func(loaded []keys.Loaded) {
+	k.checker.load(uses, func(loaded []keys.Loaded) {
 		k.loaded = make([]*keys.Share, len(k.Rows))
 		for j, i := range rows {
 			k.loaded[i] = loaded[j].Share
@@ -246,6 +254,23 @@ func (k *Checked) Load(done func()) {
 			}
 		}
 		done()
+	})
+}
+
+// load reads some keys, and derives the children of those that it finds.
+func (c *Checker) load(uses []Use, done func([]keys.Loaded)) {
+	ids := make([]ident.Key, len(uses))
+	for i, u := range uses {
+		ids[i] = u.Key
+	}
+	c.Keys.Load(ids, func(loaded []keys.Loaded) {
+		var found []Use
+		for i, u := range uses {
+			if loaded[i].Share != nil {
+				found = append(found, u)
+			}
+		}
+		c.derive(found, func() { done(loaded) })
 	})
 }
 
@@ -310,8 +335,11 @@ func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Ve
 	}
 	// A disabled child's result is stored, and shown to nobody.
 	if !r.Claimed && r.Path != "" && r.Deed != Store && gate.DisablesAny() {
-		child, err := c.Binding.ChildOf(curve.Encoded(r.Key), r.Path)
-		if err != nil {
+		if r.patient && c.underived(Use{r.Key, r.Path}) {
+			return wire.Unsure, false
+		}
+		child := c.childOf(Use{r.Key, r.Path})
+		if child.Key.IsIdentity() {
 			return wire.Denied, false
 		}
 		r.Signer, r.Via = ident.Key(child.Key), child.Via
@@ -357,10 +385,9 @@ func (c *Checker) toApprove(r *Request, digest *ident.Digest) ident.Digest {
 	return *digest
 }
 
-// Fetch is a step. It brings some keys into RAM, for MayRead, and calls done. It does so before it returns if they are there.
-func (c *Checker) Fetch(ids []ident.Key, done func()) {
-	ids = slices.DeleteFunc(ids, func(id ident.Key) bool { return c.Keys.Find(id) != nil })
-	c.Keys.Load(ids, func([]keys.Loaded) { done() })
+// Fetch is a step. It brings some keys to hand, for MayRead, and calls done. It does so before it returns if they are there.
+func (c *Checker) Fetch(uses []Use, done func()) {
+	c.load(slices.DeleteFunc(uses, c.Has), func([]keys.Loaded) { done() })
 }
 
 // MayRead is the rest of a Lookup's check, once its result has named the key. It is a step.

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"filippo.io/edwards25519"
+
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -177,6 +179,44 @@ func TestAPathThatTheBindingCannotReadIsDenied(t *testing.T) {
 	for path, want := range map[string]bool{"": true, "0/5/tr": true, "0/05/tr": false, "alice": false} {
 		if row := one(c, check.Request{Subject: &wire.Subject{Path: path}, Tag: new(ident.Tag)}).Rows[0]; row.Allowed != want {
 			t.Errorf("%q has the row %+v", path, row)
+		}
+	}
+}
+
+// disabling is a gate that stops one key.
+type disabling struct {
+	checktest.Gate
+	key ident.Key
+}
+
+func (*disabling) DisablesAny() bool { return true }
+
+func (g *disabling) MaySign(_ ident.Client, _, child ident.Key, _ string, _ ident.Digest, _ *ident.Tag, _ ...curve.Encoded) policy.Cause {
+	if child == g.key {
+		return policy.Disabled
+	}
+	return policy.Allowed
+}
+
+func TestAChildIsDerivedInAJobBeforeItIsJudged(t *testing.T) {
+	p, c := checktest.New()
+	parent := curve.Encoded(edwards25519.NewGeneratorPoint().Bytes())
+	child, err := c.Binding.ChildOf(parent, "stopped")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var jobs []func()
+	p.Gate, c.Work = &disabling{checktest.Gate{Barred: checktest.Stranger}, ident.Key(child.Key)}, func(job, done func()) { jobs = append(jobs, job, done) }
+	for path, want := range map[string]wire.Verdict{"stopped": wire.Disabled, "other": wire.Withheld} {
+		k, loaded := one(c, check.Request{Subject: &wire.Subject{Key: ident.Key(parent), Path: path}, Tag: new(ident.Tag)}), false
+		if k.Load(func() { loaded = true }); loaded || k.Rows[0].Verdict != wire.Unsure {
+			t.Fatalf("%q is judged in the step: %+v", path, k.Rows[0])
+		}
+		for ; len(jobs) > 0; jobs = jobs[1:] {
+			jobs[0]()
+		}
+		if k.Confirm(); !loaded || k.Rows[0].Verdict != want {
+			t.Errorf("%q has the row %+v", path, k.Rows[0])
 		}
 	}
 }

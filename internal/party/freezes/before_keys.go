@@ -53,8 +53,10 @@ func (k *Keeper) After(from ident.Peer, head ident.Edition, then func()) {
 }
 
 // await is After, for all that a source has when it is next asked.
-func (k *Keeper) await(s *source, then func()) {
-	if s.held.len() < maxHeld {
+func (k *Keeper) await(s *source, then func()) { k.awaitAmong(maxHeld, s, then) }
+
+func (k *Keeper) awaitAmong(most int, s *source, then func()) {
+	if s.held.len() < most {
 		s.held.unasked = append(s.held.unasked, then)
 		k.fetch(s)
 	}

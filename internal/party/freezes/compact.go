@@ -20,10 +20,11 @@ var (
 	errNoGain    = errors.New("too much of the log is in force")
 )
 
-// compacting drops the records that later ones have outdone, each time that the log has doubled.
+// compacting drops the records that later ones have outdone, each time that the log has doubled, or has a new gap.
 // A reader's place is a hash of all before it, so one that has gone makes it begin again.
 type compacting struct {
 	sifted   int64 // the log's size after the last try
+	gaps     int   // that it had then
 	rewrites int   // odd while the file may be changing
 }
 
@@ -34,12 +35,12 @@ func (k *Keeper) steady() func() bool {
 }
 
 func (k *Keeper) compactionDue() bool {
-	return k.log.size >= max(2*k.sifted, leastCompacted) && !k.saving && k.remains == nil && len(k.unwritten) == 0 && k.CaughtUp()
+	return (k.log.size >= max(2*k.sifted, leastCompacted) || k.log.gaps > 0 && k.log.gaps != k.gaps) && !k.saving && k.remains == nil && len(k.unwritten) == 0 && k.CaughtUp()
 }
 
 // compact is a turn of the intake.
 func (k *Keeper) compact() {
-	k.busy, k.sifted = true, k.log.size
+	k.busy, k.sifted, k.gaps = true, k.log.size, k.log.gaps
 	old, fresh := k.log, newLog(k.cfg.Disk, k.cfg.Box)
 	k.saving = true
 	saved := savedCursors{end: old.end, cursors: slices.Clone(k.cursors)}
@@ -48,7 +49,7 @@ func (k *Keeper) compact() {
 	k.cfg.Host.Work(host.IO, func() {
 		size := int64(0)
 		err = old.inForce(k.Table, func(record []byte) error {
-			if size += int64(len(record) + pages.Overhead); size > min(old.size/2, k.cfg.Memory) {
+			if size += int64(len(record) + pages.Overhead); size > k.cfg.Memory || size > old.size/2 && old.gaps == 0 {
 				return errNoGain
 			}
 			return nil
@@ -84,7 +85,7 @@ func (k *Keeper) replaceLog(fresh log, data []byte) {
 			k.damaged = true // the file may be either, until it is loaded again
 		} else {
 			k.rewrites++
-			k.log, k.sifted, k.unsaved = fresh, fresh.size, true
+			k.log, k.sifted, k.gaps, k.unsaved = fresh, fresh.size, 0, true
 			k.announce()
 		}
 		k.work()

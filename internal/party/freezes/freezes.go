@@ -162,6 +162,7 @@ func (k *Keeper) Receive(from ident.Peer, message wire.Message) bool {
 	case *wire.FreezeReply:
 		k.reader.Receive(from, m)
 		k.takePage(from, m)
+		k.takeClaims(from, m)
 		k.endCall(from, m)
 		return true
 	case *wire.Listing:

@@ -161,14 +161,21 @@ func (c *cell) gossip() {
 func (c *cell) call(n *node, m wire.FreezeCall) *wire.FreezeReply {
 	n.replies = nil
 	n.Receive(coordinator, &m)
-	c.run()
+	for c.run(); len(n.replies) == 0; c.run() {
+		n.host.Advance(crowdWait)
+		n.Tick()
+	}
 	return n.replies[0]
 }
 
 func (c *cell) ask(n *node, ch freeze.Change) *wire.FreezeReply {
+	return c.call(n, c.certifying(n, ch))
+}
+
+func (c *cell) certifying(n *node, ch freeze.Change) wire.FreezeCall {
 	var tags ident.Tags
 	c.tagger.Tags(ch.Digest(n.cfg.Cluster.ID), &tags)
-	return c.call(n, wire.FreezeCall{Step: wire.FreezeCertify, Client: c.Client.ID(), Tag: tags[n.cfg.Self.Party-1], Request: codec.Append(nil, ch.Fields)})
+	return wire.FreezeCall{Step: wire.FreezeCertify, Client: c.Client.ID(), Tag: tags[n.cfg.Self.Party-1], Request: codec.Append(nil, ch.Fields)}
 }
 
 func (c *cell) expect(reply *wire.FreezeReply, verdict wire.FreezeVerdict, detail string) {
@@ -184,6 +191,9 @@ func (c *cell) certify(ch freeze.Change) *freeze.Record {
 	r := &freeze.Record{Change: ch, Epoch: c.Manifest.Cluster().ID}
 	for i, n := range c.nodes[:4] {
 		reply := c.ask(n, ch)
+		for tries := 0; tries < 10 && reply.Detail == errUncounted.Error(); tries++ { // messages may be lost
+			reply = c.ask(n, ch)
+		}
 		c.expect(reply, wire.FreezeDone, "")
 		r.Certificate[i] = reply.Signature
 	}
@@ -509,14 +519,15 @@ func TestKeysFromATwinWaitForTheFreezesThatItHad(t *testing.T) {
 		})
 		c.run()
 	}
+	first, second := c.certify(c.freezing(1)), c.certify(c.freezing(2))
 	var page wire.Message
 	c.lost = func(m wire.Message) bool {
 		page = m
 		return m.Type() == wire.TypeFreezeReply
 	}
-	c.make(c.freezing(1))
+	c.expect(c.store(twin, first), wire.FreezeDone, "")
 	sendKeys(1)
-	c.make(c.freezing(2))
+	c.expect(c.store(twin, second), wire.FreezeDone, "")
 	for range maxHeld {
 		sendKeys(2)
 	}

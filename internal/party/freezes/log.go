@@ -31,6 +31,7 @@ type log struct {
 	size int64 // up to the end of the last sound page
 	end
 	posts []post // by offset
+	gaps  int    // of damage or failed writes, between records
 	// unsynced means that the records were only read. The process that wrote them may have died before its sync.
 	unsynced bool
 }
@@ -69,6 +70,9 @@ func (l *log) fileSize() (int64, error) {
 }
 
 func (l *log) advance(offset int64, record []byte) {
+	if offset != l.size {
+		l.gaps++
+	}
 	// A gap may hold pages of a failed write, which readers will meet.
 	if len(l.posts) == 0 || offset != l.size || offset-l.posts[len(l.posts)-1].offset >= postBytes {
 		l.posts = append(l.posts, post{offset, l.head.Digest})

@@ -55,3 +55,20 @@ func TestWhatAStartReadsCountsOnlyOnceItIsSynced(t *testing.T) {
 		t.Error("the start does not sync the log")
 	}
 }
+
+func TestADamagedLogIsWrittenAnewOnceItsPeersHaveMadeItWhole(t *testing.T) {
+	c := newCell(t)
+	c.make(c.freezing(1))
+	c.make(c.freezing(2))
+	n := c.nodes[0]
+	for range 2 {
+		n.disk.Corrupt(logName, 8*100)
+		for range 3 {
+			c.gossip()
+		}
+		left := newLog(n.disk, n.cfg.Box)
+		if damaged, err := left.load(func(*freeze.Change) {}); damaged != 0 || err != nil || left.records != 2 {
+			t.Fatalf("the log has %d records, and %d damaged bytes: %v", left.records, damaged, err)
+		}
+	}
+}

@@ -29,8 +29,10 @@ type serving struct {
 	charged      map[ident.Peer]int // by identity
 	chargedInAll int
 
-	audited audits
-	carried map[ident.Peer]carriages // by the courier that showed them
+	audited  audits
+	claims   []*claim
+	claiming int                      // their targets
+	carried  map[ident.Peer]carriages // by the courier that showed them
 	// afterSuccessor is the IDs of freezes that it has certified since it knew of one. No handover need wait for those.
 	afterSuccessor names
 }
@@ -82,6 +84,8 @@ func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
 		reply.refuse(wire.FreezeLater, errors.New("it is overloaded"))
 	case m.Step == wire.FreezeFetch && from.IsParty():
 		k.give(m, reply)
+	case m.Step == wire.FreezeClaims && from.IsParty():
+		k.showClaims(m, reply)
 	case m.Step == wire.FreezeStore && from.IsParty():
 		k.keep(m.Records, reply.with(wire.FreezeReply{}))
 	case k.cfg.Gate() == nil:
@@ -191,7 +195,7 @@ func (k *Keeper) read(m *wire.FreezeCall, reply replier) {
 	default:
 		k.holding(&q, reply, func(states freeze.States, _ int) {
 			shown := freeze.Shown.Sign(k.cfg.Secret.Identity(), states.Digest(k.cfg.Cluster.ID, &q))
-			reply(wire.FreezeReply{States: states, Reasons: k.Table.Reasons(&q), Signature: shown})
+			reply(wire.FreezeReply{Clock: max(k.cfg.Disk.Time().UnixMilli(), 0), States: states, Reasons: k.Table.Reasons(&q), Signature: shown})
 		})
 	}
 }
@@ -208,27 +212,42 @@ func (k *Keeper) certify(m *wire.FreezeCall, reply replier) {
 		reply.refuse(wire.FreezeDenied, fmt.Errorf("the policies do not name this client as an owner of group %q", ch.Group))
 		return
 	}
+	asked, limit := request{m.Client, id}, gate.Entry(m.Client).FreezeLimit()
 	k.holding(&ch.Query, reply, func(now freeze.States, uncounted int) {
-		asked := request{m.Client, id}
-		if verdict, err := k.promise(&ch, now, uncounted, asked, gate.Own().Client(m.Client).FreezeLimit()); err != nil {
+		switch verdict, err := k.promise(&ch, now, uncounted, asked, limit); {
+		case err != nil:
 			reply.refuse(verdict, err)
-			return
+		case ch.Thaw || uncounted == 0:
+			k.sign(&ch, now, asked, reply)
+		default:
+			k.claim(&ch.Query, limit, func(err error) {
+				if err != nil {
+					reply.refuse(wire.FreezeLater, err)
+					return
+				}
+				k.Table.Reserve(&ch.Query)
+				k.sign(&ch, now, asked, reply)
+			})
 		}
-		if k.cfg.Succeeded() {
-			k.afterSuccessor.add(id[:])
-		}
-		sign := reply.with(wire.FreezeReply{Signature: freeze.Certified.Sign(k.cfg.Secret.Identity(), id)})
-		if k.audited.has(asked) {
-			sign(nil)
-			return
-		}
-		k.cfg.Audit(func(err error) {
-			if err == nil {
-				k.audited.note(asked, now)
-			}
-			sign(err)
-		}, eventOf(id, m.Client, &ch))
 	})
+}
+
+// sign certifies a change, once that is on the audit record.
+func (k *Keeper) sign(ch *freeze.Change, now freeze.States, asked request, reply replier) {
+	if k.cfg.Succeeded() {
+		k.afterSuccessor.add(asked.change[:])
+	}
+	sign := reply.with(wire.FreezeReply{Signature: freeze.Certified.Sign(k.cfg.Secret.Identity(), asked.change)})
+	if k.audited.has(asked) {
+		sign(nil)
+		return
+	}
+	k.cfg.Audit(func(err error) {
+		if err == nil {
+			k.audited.note(asked, now)
+		}
+		sign(err)
+	}, eventOf(asked.change, asked.owner, ch))
 }
 
 // promise is an error unless a change follows from the table, and keeps within the owner's bound and the party's.
@@ -246,15 +265,12 @@ func (k *Keeper) promise(ch *freeze.Change, now freeze.States, added int, asked 
 	case added > 0 && k.Table.Counted(ch.Group)+added > limit:
 		return wire.FreezeDenied, fmt.Errorf("group %q would have had more than %d freezes of different keys and paths, thawed and unfinished ones included; "+
 			"the operators can raise that with `oncesig policy limit`", ch.Group, limit)
-	case added > 0 && k.Table.Memory()+int64(added)*freeze.TargetMemory > k.cfg.Memory:
+	case added > 0 && k.Table.Memory()+int64(added+k.claiming)*freeze.TargetMemory > k.cfg.Memory:
 		return wire.FreezeDenied, errors.New("the parties have no room for more freezes; their operators must raise `memory`")
 	case !ch.Thaw && !obeysAll(ch, now) && k.cfg.Cramped != nil && k.cfg.Cramped():
 		return wire.FreezeLater, errCramped
 	case !k.audited.has(asked) && !k.afford(account{asked.owner, effectOf(ch, now)}, len(ch.Targets)-added, limit, k.cfg.Host.Now()):
 		return wire.FreezeLater, errTooOften
-	}
-	if added > 0 {
-		k.Table.Reserve(&ch.Query)
 	}
 	return wire.FreezeDone, nil
 }

@@ -1,11 +1,10 @@
 package freezes
 
 import (
-	"fmt"
 	"testing"
 
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
+	"keelway.example/oncesig/internal/trust/freeze"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -25,12 +24,49 @@ func TestFreezesThatAreCertifiedAtOnceKeepWithinTheLimit(t *testing.T) {
 			certified++
 		}
 	}
-	if certified < limit || certified > limit*7/4 {
-		t.Errorf("%d are certified, which is beyond the stated bounds", certified)
+	if certified != limit {
+		t.Errorf("%d are certified under a limit of %d", certified, limit)
 	}
-	var fault error
-	if certified > limit {
-		fault = fmt.Errorf("%d are certified under a limit of %d", certified, limit)
+}
+
+func TestCallsThatRaceForTheLastFreezesLeaveTheRoomForTheirRepeats(t *testing.T) {
+	c := newCell(t)
+	c.grant(policy.Tenancy{Own: []string{"a"}, MaxFreezes: 2})
+	calls := []freeze.Change{c.freezing(1), c.freezing(2), c.freezing(3)}
+	for i, near := range [][]int{{0, 1, 2, 3}, {0, 1, 4, 5}, {2, 4, 5, 6}} {
+		for _, p := range near {
+			c.nodes[p].Receive(coordinator, new(c.certifying(c.nodes[p], calls[i])))
+		}
 	}
-	known.Bug(t, "concurrent-freezes-pass-limit", fault)
+	c.run()
+	signed := 0
+	for _, n := range c.nodes {
+		n.host.Advance(crowdWait)
+		c.run()
+		for _, reply := range n.replies {
+			if reply.Verdict == wire.FreezeDone {
+				signed++
+			}
+		}
+	}
+	if signed == 3*c.Manifest.Threshold {
+		t.Fatal("all three are certified")
+	}
+	c.make(calls[0])
+	c.make(calls[1])
+	c.expect(c.ask(c.nodes[0], calls[2]), wire.FreezeDenied, "more than 2")
+}
+
+func TestThreePeersCannotCrowdAFreezeOut(t *testing.T) {
+	c := newCell(t)
+	for _, liar := range c.nodes[1:4] {
+		liar.Table.Reserve(new(paths("a", 1, 2, 3, 4, 5)))
+	}
+	c.expect(c.ask(c.nodes[0], c.freezing(6)), wire.FreezeDone, "")
+}
+
+func TestAFreezeThatOnlyPeersHaveStoredCountsToo(t *testing.T) {
+	c := newCell(t)
+	c.make(c.freezing(1, 2, 3, 4, 5))
+	c.expect(c.ask(c.nodes[6], c.freezing(6)), wire.FreezeLater, "last freezes")
 }

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -48,6 +49,18 @@ type Shown struct {
 	By     freeze.Signatures
 	// Reasons has, by a state's index, what most of those parties give as its reason.
 	Reasons map[int]string
+	// Clocks is what those parties' read, which none has signed.
+	Clocks []time.Time
+}
+
+// Skew is how far the median of all the clocks is ahead of the asker's own, which read asked and answered.
+func (s *Shown) Skew(asked, answered time.Time) time.Duration {
+	skews := []time.Duration{0}
+	for _, at := range s.Clocks {
+		skews = append(skews, max(at.Sub(answered), min(at.Add(time.Millisecond).Sub(asked), 0)))
+	}
+	slices.Sort(skews)
+	return skews[len(skews)/2]
 }
 
 // Changed says how firmly a change holds.

@@ -40,6 +40,7 @@ const (
 	FreezeCopy                          // After, and in Records some names from that page; the first few of those Records
 	FreezeVouchToFill                   // as FreezeVouch, from a removed cell that has seen no other get the keys, or a new one that was restored
 	FreezeNames                         // as FreezeFetch, between a party and a coordinator, with a RecordName in place of each record
+	FreezeClaims                        // a group in Request, and a count in After; Last, and the subjects that are claimed or reserved: in Records if they are more, or else Unnamed
 )
 
 // RecordName stands for an encoded record of freezes.
@@ -141,6 +142,8 @@ type FreezeReply struct {
 	Records   [][]byte
 	Last      ident.Edition // the place of the last of them
 	More      bool
+	Unnamed   int
+	Clock     int64 // with States: the party's, in Unix milliseconds
 }
 
 // Type implements Message.
@@ -158,4 +161,7 @@ func (m *FreezeReply) Fields(c *codec.Codec) {
 	freezeRecords(c, &m.Records, MaxFreezeNames)
 	m.Last.Fields(c)
 	c.Bool(&m.More)
+	codec.Uint(c, &m.Unnamed)
+	c.Require(m.Unnamed <= MaxFreezeNames)
+	codec.Uint(c, &m.Clock)
 }

@@ -26,6 +26,15 @@ func subjectOf(group string, t Target) Subject {
 	return Subject(sum[:])
 }
 
+// Subjects are those of the query's targets.
+func (q *Query) Subjects() []Subject {
+	subjects := make([]Subject, len(q.Targets))
+	for i, t := range q.Targets {
+		subjects[i] = subjectOf(q.Group, t)
+	}
+	return subjects
+}
+
 // Table is the state of every target that was ever frozen. A thawed one stays, or its
 // freeze could be replayed. The zero value is empty, and it is safe for concurrent use.
 // Once it has a [Shelf], whatever looks at a target may block.
@@ -48,8 +57,9 @@ type contents struct {
 	groups map[string]bool   // that have any
 	// reserved has the targets whose first freeze the party has certified, and not yet been given.
 	// They count against the bounds, or an owner could gather certificates first.
-	reserved map[Subject]struct{}
-	counted  map[string]int // targets of both kinds, by group
+	reserved map[string]map[Subject]struct{} // by group
+	pending  int                             // of those
+	counted  map[string]int                  // targets of both kinds, by group
 
 	reasons     map[Subject]string
 	reasonBytes int64
@@ -152,7 +162,10 @@ func (t *Table) merge(group string, s Subject, next State, reason string) {
 		t.count(group, s)
 		t.size++
 	}
-	delete(t.reserved, s)
+	if _, reserved := t.reserved[group][s]; reserved {
+		delete(t.reserved[group], s)
+		t.pending--
+	}
 	t.states[s] = next
 	t.setReason(s, reason)
 	t.groups[group] = true
@@ -164,11 +177,11 @@ func (t *Table) count(group string, s Subject) {
 	if t.states == nil {
 		t.states = map[Subject]State{}
 		t.groups = map[string]bool{}
-		t.reserved = map[Subject]struct{}{}
+		t.reserved = map[string]map[Subject]struct{}{}
 		t.counted = map[string]int{}
 		t.reasons = map[Subject]string{}
 	}
-	if _, reserved := t.reserved[s]; !reserved {
+	if _, reserved := t.reserved[group][s]; !reserved {
 		t.counted[group]++
 	}
 }
@@ -190,14 +203,42 @@ func (t *Table) unfrozen(q *Query, visit func(Subject)) {
 func (t *Table) Reserve(q *Query) {
 	t.unfrozen(q, func(s Subject) {
 		t.count(q.Group, s)
-		t.reserved[s] = struct{}{}
+		if t.reserved[q.Group] == nil {
+			t.reserved[q.Group] = map[Subject]struct{}{}
+		}
+		of := t.reserved[q.Group]
+		before := len(of)
+		of[s] = struct{}{}
+		t.pending += len(of) - before
 	})
+}
+
+// Reserved lists up to so many of a group's targets that are reserved.
+func (t *Table) Reserved(group string, most int) (subjects []Subject) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for s := range t.reserved[group] {
+		if len(subjects) == most {
+			break
+		}
+		subjects = append(subjects, s)
+	}
+	return subjects
+}
+
+// Counts reports whether one of a group's targets was ever frozen or reserved.
+func (t *Table) Counts(group string, s Subject) bool {
+	held, _ := t.state(s) // a table that has failed counts nothing
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	_, reserved := t.reserved[group][s]
+	return reserved || cmp.Or(t.states[s], held) != State{}
 }
 
 // Uncounted is how many of some targets were never frozen or reserved.
 func (t *Table) Uncounted(q *Query) (count int) {
 	t.unfrozen(q, func(s Subject) {
-		if _, reserved := t.reserved[s]; !reserved {
+		if _, reserved := t.reserved[q.Group][s]; !reserved {
 			count++
 		}
 	})
@@ -225,7 +266,7 @@ func (t *Table) Len() int {
 func (t *Table) Memory() int64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return int64(t.size+len(t.reserved)) * TargetMemory
+	return int64(t.size+t.pending) * TargetMemory
 }
 
 // Digest is equal for equal tables. It is slow, and must not overlap [Table.Apply]: a lock that it held would stall signing.

@@ -3,6 +3,7 @@ package policy
 import (
 	"crypto/ed25519"
 	"slices"
+	"sync"
 
 	"keelway.example/oncesig/internal/base/ident"
 )
@@ -65,6 +66,29 @@ func (e Earlier) Upheld(by *Signed) error { return (&Gate{earlier: e}).Upheld(by
 
 // After returns a gate that also refuses what an earlier epoch has revoked.
 func (g Gate) After(e Earlier) *Gate {
-	g.earlier, g.recent = e, new(standings)
+	g.earlier, g.recent, g.entries = e, new(standings), new(sync.Map)
 	return &g
+}
+
+// Entry is a client's in the party's own policy, or nil, with any limit that the earlier epoch has lowered since. It is the same at each call.
+func (g *Gate) Entry(client ident.Client) *Client {
+	own, e := g.Own().Client(client), &g.earlier
+	if own == nil || len(e.Held) == 0 {
+		return own
+	}
+	entry := *own
+	for _, l := range limits {
+		if !e.revokes(func(s *Signed) bool { return l.allowed(s.clients[client]) < l.allowed(own) }) {
+			continue
+		}
+		var allowed []int
+		for _, s := range e.Held {
+			allowed = append(allowed, l.allowed(s.clients[client]))
+		}
+		if slices.Sort(allowed); allowed[e.Revokers-1] > 0 { // or else the right itself is revoked
+			l.lower(&entry, allowed[e.Revokers-1])
+		}
+	}
+	first, _ := g.entries.LoadOrStore(client, &entry)
+	return first.(*Client)
 }

@@ -41,3 +41,25 @@ func TestASuccessorRefusesWhatItsPredecessorHasRevokedSince(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessorObeysTheLimitsThatItsPredecessorHasLoweredSince(t *testing.T) {
+	limit := func(keys, freezes int) edit {
+		return func(r *policy.Rules) {
+			r.Clients[0].Tenancy = policy.Tenancy{Own: []string{"a"}, MaxKeys: keys, MaxFreezes: freezes}
+		}
+	}
+	next, same := amended(t, limit(0, 50)), limit(0, 50)
+	for _, c := range []struct {
+		old           *fixture.Cluster
+		keys, freezes int
+	}{
+		{amended(t, limit(1, 2), limit(1, 2), limit(1, 2), same, same, same, same), 0, 50},
+		{amended(t, limit(1, 2), limit(1, 2), limit(1, 2), limit(3, 4), same, same, same), 3, 4},
+	} {
+		gate, id := gateAmong(next, 1).After(policy.Earlier{Held: c.old.Policies, Revokers: 4, Carried: next.Policies[0]}), next.Client.ID()
+		entry, caps := gate.Entry(id), gate.Caps(id)
+		if entry.MaxKeys != c.keys || entry.FreezeLimit() != c.freezes || c.keys > 0 && caps[0] != entry {
+			t.Errorf("the limits are %+v, and not %d and %d", entry.Tenancy, c.keys, c.freezes)
+		}
+	}
+}

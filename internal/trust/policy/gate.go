@@ -54,6 +54,7 @@ type Gate struct {
 	revokers  int
 	held      []*Signed
 	earlier   Earlier
+	entries   *sync.Map // of *Client, by ident.Client, while there is an earlier epoch
 	recent    *standings
 	approvers *sync.Map // of tagKey, by secret.ClientKey
 	observers map[ident.Client]tagKey

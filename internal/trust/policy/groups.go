@@ -32,7 +32,11 @@ func (g *Gate) NextVisible(client ident.Client, group string) (next string, more
 // Caps returns the client as each policy that the party holds has it, where that caps its keys.
 func (g *Gate) Caps(client ident.Client) (capped []*Client) {
 	for _, s := range g.held {
-		if c := s.clients[client]; c != nil && c.MaxKeys > 0 {
+		c := s.clients[client]
+		if s == g.Own() {
+			c = g.Entry(client)
+		}
+		if c != nil && c.MaxKeys > 0 {
 			capped = append(capped, c)
 		}
 	}

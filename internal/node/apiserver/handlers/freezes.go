@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -55,7 +56,7 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 		return nil, err
 	}
 	reply := &pb.GetFreezesResponse{Vouchers: vouchersFor(r, &shown.By)}
-	next := q.Freezing(shown.States, freeze.NewNonce(), service.Began(ctx)).Marks
+	next := nextMarks(ctx, q, &shown)
 	for i, s := range shown.States {
 		state, reason := &pb.FreezeState{Frozen: s.Frozen(), Mark: s.Mark[:], NextMark: next[i][:]}, shown.Reasons[i]
 		for _, above := range freeze.Above(a.binding, q.Targets[i]) {
@@ -117,6 +118,13 @@ func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool)
 		reply.Marks = append(reply.Marks, mark[:])
 	}
 	return reply, nil
+}
+
+// nextMarks are from when the call came, so that a try which was held up here loses to its repeat. They
+// go by the parties' clocks if this one is wrong, since after a restore only the time puts a mark above those that were lost.
+func nextMarks(ctx context.Context, q freeze.Query, now *service.Shown) []freeze.Mark {
+	began := service.Began(ctx)
+	return q.Freezing(now.States, freeze.NewNonce(), began.Add(now.Skew(began, time.Now()))).Marks
 }
 
 // askLiving is askPaid, but after a retry it goes on to each earlier epoch that may still sign, since an owner must be able
@@ -181,7 +189,7 @@ func (a *API) bearersMarks(ctx context.Context, r *pb.FreezeRequest, q freeze.Qu
 		}
 	}
 	if marks == nil {
-		marks = q.Freezing(now.States, freeze.NewNonce(), service.Began(ctx)).Marks // so a try that was held up here loses to its repeat
+		marks = nextMarks(ctx, q, &now)
 	}
 	return marks, nil
 }

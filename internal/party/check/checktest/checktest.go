@@ -90,6 +90,11 @@ func (p *Party) Find(key ident.Key) *keys.Share {
 // Load implements check.Keys.
 func (p *Party) Load(ids []ident.Key, done func([]keys.Loaded)) {
 	loaded := slices.Repeat([]keys.Loaded{{Absent: true}}, len(ids))
+	for i, id := range ids {
+		if share := p.Find(id); share != nil {
+			loaded[i] = keys.Loaded{Share: share}
+		}
+	}
 	if i := slices.Index(ids, Cold); i >= 0 {
 		p.Loading = append(p.Loading, func(looked bool) {
 			if loaded[i].Absent = false; looked {
