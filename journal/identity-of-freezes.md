@@ -41,4 +41,4 @@ So the clock stays, for this case alone. It matters only when all seven parties 
 | Write each certificate to four parties, and read all such from four, before storing | Exact in one cell, for honest coordinators. It takes two more round trips, and racing calls can all be refused. |
 | Before it signs, a party reads what three peers have reserved, and counts the union | Exact in one cell, since the last signer to read sees every call. It is the one to try. But every first freeze takes another round trip, reservations need names on the wire, and racing calls can again all be refused. |
 
-The limit guards the parties' room, and they bound their memory apart from it. An excess of 3/4 costs less than a key that cannot be frozen, so the manual states the bound and the bug stays open.
+The limit guards the parties' room, and they bound their memory apart from it. An excess of 3/4 costs less than a key that cannot be frozen, so the manual stated the bound. The last option [has since been built](bugs/concurrent-freezes-pass-limit.md).

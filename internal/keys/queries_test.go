@@ -10,6 +10,8 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/desk"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -216,5 +218,21 @@ func TestASilentTwinHoldsUpNoLabelThatIsFound(t *testing.T) {
 		if n.pass(150 * time.Millisecond); len(o.value) != 2 || o.value[0].Key != keys[0] || o.value[1].Refusal.Code != service.Retry {
 			t.Fatalf("got %v, %v", o.value, o.refusal)
 		}
+	}
+}
+
+func TestAPageOfPathsIsDerivedInAJob(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	key := n.create("parent")[0].ID
+	n.amend(n.Cluster, func(r *policy.Rules) { r.Disabled = []ident.Key{{1}} }, 1)
+	var signers []frost.Child
+	n.party(1).derive(n.Gate(1), []service.GetKey{{ID: key, Path: "a"}, {ID: key}}, func(got []frost.Child) { signers = got })
+	if signers != nil {
+		t.Fatal("they are derived in the step")
+	}
+	n.pass(time.Millisecond)
+	if child := must(n.Manifest.Binding.ChildOf(curve.Encoded(key), "a")); len(signers) != 2 || signers[0].Key != child.Key || ident.Key(signers[1].Key) != key {
+		t.Errorf("the signers are %v", signers)
 	}
 }

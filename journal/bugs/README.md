@@ -17,7 +17,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [An old epoch that joins two stale copies can hide a key from its successor](merged-histories-hide-key-from-successor.md)
 - [A file of jobs is late on a disk that syncs in 20 ms](file-store-late-on-slower-disk.md)
-- [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
 
 ## Shown to have no fix
 
@@ -311,6 +310,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
 - [A party that has lost its place in a coordinator's freezes reads all their names before it serves it](gate-reads-all-names-again.md)
 - [A saga demanded a handover from parties that had provably lost a freeze](saga-demands-handover-without-lost-freeze.md)
+- [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
+- [A coordinator's file of freezes is overwritten if it cannot be read, and a failed write is only logged](kept-freezes-fail-in-silence.md)
+- [A damaged log of freezes is never written anew](damaged-log-of-freezes-stays-damaged.md)
 
 ### Audit (`ops/audit`, `party/journal`)
 
@@ -483,6 +485,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`outcome_unknown` is said while the parties that hold the signature are up but not ready](unready-holder-not-awaited.md)
 - [After one new grant, a successor can ignore what all the old operators revoke](one-new-grant-hides-old-revocation.md)
 - [A cell added to a successor denies its new clients, and blocks the retirement](new-cell-denies-successors-client.md)
+- [A successor makes keys past a cap that the old epoch has lowered](successor-ignores-old-epochs-cap.md)
 
 ### Keys and cells (`keys`, `coordinator/desk`, `coordinator/router`)
 
@@ -597,6 +600,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`backup verify` passed against a cluster that had lost its keys](verify-passes-though-keys-are-lost.md)
 - [`oncesig verify --key ID` said `valid` for a signature by another key](verify-trusts-hex-label.md)
 - [A withdrawn import's key signs by its ID](withdrawn-key-signs-by-id.md)
+- [Once any key is disabled, a page of Bitcoin jobs stops all signing for a moment](disabled-key-makes-listing-stall-signing.md)
 
 ### Stored signatures and disks (`party/results`, `party/space`, `host/disk`)
 

@@ -6,7 +6,9 @@ Every party and every coordinator's note loses key `a`. The cluster makes `b` an
 
 **Cause.** A tally is a count and one run. Here `b` came last, and `c` makes up the count. No short summary can show that one set lies within another.
 
-**A fix to try.** While the sums of the two epochs' keys differ, a coordinator reads the old catalog, and has the old parties sign tallies that name a run with no heir. Meanwhile, `succession run` hands the key over, and the manual says to repeat that whenever the old epoch regains keys.
+**Tried.** [Old parties sign for their present estate](merged-histories-hide-key-from-successor.patch), and a successor that has no closing with that estate gives `retry`. That ends the wrong answer. But a repeated handover closes with what the successor has inherited, `a`, `b` and `c`, which is never the old epoch's `a` and `b`. So the refusal outlasts its own remedy, and lasts until the old parties stop. An old epoch that was merely restored from an older backup gets the same, and that is far commoner.
+
+**A fix to try.** With that patch, a repeated handover must also record the estate that it has covered, in something that new disks, cells and backups get. Or, while the estates differ, a coordinator reads the old catalog, and has the old parties sign tallies that name a run with no heir. Meanwhile, `succession run` hands the key over, and the manual says to repeat that whenever the old epoch regains keys.
 
 **Test.** `TestASuccessorMissesAKeyThatTwoStaleCopiesHide` in `internal/testing/sim`.
 

@@ -8,6 +8,10 @@ A key is frozen and thawed after a backup, which is then restored. The key is fr
 
 **Narrowed.** Coordinators now [give lost records back](lost-freeze-only-raises-alarm.md), thaws too, so the new mark is above the old by any clock. `TestARestoreForgetsNoMarkOfAThawedFreeze` in test/e2e shows that the mark returns. The bug remains if no running coordinator has kept the thaw.
 
+**Narrowed again.** A gateway makes marks by the median of its own clock and four parties', so its own may be slow or fast (`TestAGatewaysMarksGoByTheMedianClock`). What is left is a client with its own secret and a wrong clock, or most of those five clocks.
+
+Such a client cannot take its coordinator's word for the time: a liar would put a mark in the future, and keep its thaw for after a restore. The parties could refuse a mark that is 30 s off, but a key whose hosts' clocks differ could then not be frozen at all, and a freeze's repeats would expire. The fix to try is a signed time in each voucher of `/v1/frozen`, on a challenge of the client's.
+
 **Tried.** [A thaw ends only the freeze that it names](old-thaw-ends-freeze-by-slow-clock.patch). That mends this case, but the table then depends on the order of the records, so parties differ for good, and `TestNoPartyThatMaySignLacksAChange` fails.
 
 No other rule for merging these records can do it, even if each freeze names its predecessor. Here they are two first freezes, and a thaw of the higher. [A stranded try and its thawed repeat](repeated-freeze-returns-after-thaw.md) leave just the same three, and must end thawed. Only whether the lower freeze succeeded tells them apart, and no record says that.
