@@ -134,6 +134,9 @@ func askLiving[Request keyRequest, Reply any](ctx context.Context, a *API, r Req
 ) (Reply, error) {
 	epochs := a.manifest.Load().keysOf(admission.PassOf(ctx).Client).Signing()
 	reply, err := askIn(ctx, a, epochs[0], r, tags, call)
+	if len(tags) > 0 && a.stillSigning() == nil && a.signer.Ready() { // or a client could choose the epoch whose policies judge it
+		return reply, err
+	}
 	for i := 1; i < len(epochs) && err != nil && refusal.Of(err).Has(service.Retry); i++ {
 		if reply, err := askIn(ctx, a, epochs[i], r, tags, call); err == nil {
 			return reply, nil
