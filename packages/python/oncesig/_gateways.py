@@ -5,6 +5,7 @@ import itertools
 import json
 import math
 import os
+import random
 import re
 import threading
 import time
@@ -149,7 +150,8 @@ class Gateways:
         tries, next_at, newest, size = 0, began, None, None
         absence: Retry | None = None
         cutoff, refused_at = math.inf, -math.inf
-        purse.begin()
+        rounds, paid_up_to = 0, 0  # that have been paid for, and the last try that they cover
+        purse.begin(len(order))
         try:
             while span.left() and (now := time.monotonic()) < cutoff:
                 if now >= next_at:
@@ -159,9 +161,12 @@ class Gateways:
                     gateway, next_at, paid = order[tries % len(order)], now + ROOM_PAUSE, tries > 0 and not slow
                     busy = page and any(sent.gateway == gateway for sent in running.values())
                     # A call's own repeats never keep it from a gateway that may be quick.
-                    if busy or (paid and not purse.pay(size, 0 if gateway in slow_at else _repeated(running))):
+                    own, due = 0 if gateway in slow_at else _repeated(running), rounds if tries > paid_up_to else None
+                    if busy or (paid and not purse.pay(size, own, due)):
                         tries += gateway in slow_at
                     else:
+                        if due is not None:
+                            rounds, paid_up_to = rounds + 1, tries + len(order) - 1
                         # If a firewall has dropped the last try's connection, it has dropped the idle ones too.
                         since = began if gateway in slow_at else 0
                         slow_at.add(gateway)
@@ -197,10 +202,12 @@ class Gateways:
                     misses[sent.gateway] = _Miss(error, sent.what, ended)
                     if sum(isinstance(miss.error, WrongJobSpace) for miss in misses.values()) == len(order):
                         raise
-                    if isinstance(error, Retry) and not sent.paid:
-                        refused_at = time.monotonic()
-                    if isinstance(error, Retry) and span.sweep == 0:
-                        span.renew()
+                    if isinstance(error, Retry):
+                        refused_at = refused_at if sent.paid else time.monotonic()
+                        span.refused(error.message)
+                    # To leave a gateway that is gone adds nothing to the load.
+                    if isinstance(error, _Unreachable) and not sent.paid and sent.gateway not in slow_at:
+                        paid_up_to = max(paid_up_to, len(order) - 1)
                     # A party is down. Another gateway may yet reach it, but is not waited for long.
                     if isinstance(error, Retry) and error.absent:
                         absence, cutoff = error, min(cutoff, time.monotonic() + TRY_TIME)
@@ -263,25 +270,27 @@ def start(send: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
     return future
 
 
-def in_turns(span: Span, batches: Sequence[Callable[[], None]]) -> dict[int, OncesigError]:
-    """Sends every batch before it repeats one that got Retry. It returns the errors of those that failed, by place."""
+def in_turns(span: Span, batches: list[T], send: Callable[[T], None]) -> dict[int, OncesigError]:
+    """Sends every batch, and any that `send` adds, before it repeats one that got Retry. It returns errors by place."""
     errors: dict[int, OncesigError] = {}
-    left = dict(enumerate(batches))
+    ended: set[int] = set()
     for sweep in itertools.count():
-        span.sweep = sweep if len(left) > 1 else None
-        for i, send in list(left.items()):
+        for i, batch in enumerate(batches):
+            if i in ended:
+                continue
+            span.sweep = sweep if len(batches) - len(ended) > 1 else None
             try:
-                send()
+                send(batch)
                 errors.pop(i, None)
             except Retry as error:
                 errors.setdefault(i, error)  # since the last try may have had no time to learn the cause
                 continue
             except OncesigError as error:
                 errors[i] = error
-            del left[i]
-        if left:
-            wait([span.gone], min(ROOM_PAUSE * 2 ** min(sweep, 4), span.left()))
-        if not left or not span.left():
+            ended.add(i)
+        if len(ended) < len(batches):
+            wait([span.gone], min(random.uniform(0.5, 1) * ROOM_PAUSE * 2 ** min(sweep, 4), span.left()))
+        if len(ended) == len(batches) or not span.left():
             break
     return errors
 

@@ -14,15 +14,27 @@ export class Span {
   readonly #began = performance.now();
   #renewed = this.#began;
   #steps = 1;
+  #charge = 0;
+  #owed = 0;
 
   constructor(
     public timeout: number,
     readonly signal?: AbortSignal,
   ) {}
 
-  /** Sets the call's size. It has the timeout for each step, but never for long without getting further. */
-  allow(steps: number, least = 0) {
-    [this.#steps, this.timeout] = [steps, Math.max(this.timeout, least)];
+  /**
+   * Sets the call's size. It has the timeout for each step, but never for long without getting further.
+   * Each step may count as `charge` requests against a rate limit, which the next must wait out.
+   */
+  allow(steps: number, least = 0, charge = 0) {
+    [this.#steps, this.timeout, this.#charge] = [steps, Math.max(this.timeout, least), steps > 1 ? charge : 0];
+  }
+
+  /** Takes a gateway's `retry`. */
+  refused(message: string) {
+    const limit = /^retry: this client is over its limit of ([1-9][0-9]*)/.exec(message)?.[1];
+    if (limit) this.#owed = Math.max(this.#owed, (1000 * this.#charge) / Number(limit));
+    if (this.sweep === 0) this.renew();
   }
 
   /** Notes that the call has got further. */
@@ -31,7 +43,8 @@ export class Span {
   }
 
   get deadline(): number {
-    return Math.min(this.#renewed + this.timeout, this.#began + this.#steps * this.timeout);
+    const step = this.timeout + this.#owed;
+    return Math.min(this.#renewed + step, this.#began + this.#steps * step);
   }
 
   left(): number {
@@ -39,7 +52,10 @@ export class Span {
   }
 }
 
-/** Pays for the tries after a call's first, so that they add little to an overload. */
+/**
+ * Pays for the tries after a call's first, so that they add little to an overload.
+ * One payment is for a round of all the gateways. If each try cost one, a gateway that is down would use them up.
+ */
 export class Purse {
   #saved = minSavings;
   #at = performance.now();
@@ -47,20 +63,22 @@ export class Purse {
   #bytes = 0;
   readonly #shedAt = new Map<number, number>();
 
-  begin() {
+  begin(gateways: number) {
     this.#calls++;
-    this.#earn(earning);
+    this.#earn(earning / gateways);
   }
 
   end() {
     this.#calls--;
   }
 
-  pay(size: number, ignored: number): boolean {
+  /** Takes room for a repeat, and pays for any round that it begins. Half the savings are for first rounds. */
+  pay(size: number, ignored: number, round?: number): boolean {
     this.#earn(0);
     const taken = this.#bytes - ignored;
-    if (this.#saved < 1 || (size > 0 && taken > 0 && taken + size > repeatRoom)) return false;
-    this.#saved--;
+    if (size > 0 && taken > 0 && taken + size > repeatRoom) return false;
+    if (round !== undefined && this.#saved < (round > 0 ? 1 + minSavings / 2 : 1)) return false;
+    if (round !== undefined) this.#saved--;
     this.#bytes += size;
     return true;
   }
