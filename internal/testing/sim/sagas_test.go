@@ -131,7 +131,7 @@ var retold = []struct{ name, script string }{
 		"2-of-3 21099; succeed; handover c1; rollback e1 Y; rollback c1,c2 Y; start e1,c1,c2; rest; create a c1; install c1,c2; retire",
 	},
 	{"a successor that loses every disk before its handover", "2-of-3 3412; succeed; wipe e2.1.3; wipe e2.1.1,e2.1.2"},
-	{"gate-delays-tallies-label-gets-second-key", "2-of-3 1; save A; stop c2; heap c1; create a c1;" + besideStale + "create a c2"},
+	{"gate-delays-tallies-label-gets-second-key", "2-of-3 1; save A; stop c2; heap c1; heap c1; create a c1;" + besideStale + "wait 1s; create a c2"},
 	{"frozen-key-signs-beside-coordinator-that-kept-it", "2-of-3 1; save A; stop c2; heap c1; freeze first c1;" + besideStale + "wait 2s"},
 	{"a revocation that a far coordinator has kept", "2-of-3 1; save A; stop c2; revoke first c1; rest; far c1; rollback e1 A; start c2,e1; wait 2s"},
 	{
