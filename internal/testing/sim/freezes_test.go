@@ -97,8 +97,7 @@ func TestKeysAreNotCopiedAheadOfTheirFreezes(t *testing.T) {
 		}
 		w.run(5000 * ms)
 		for p := range wiped.All() {
-			status := w.first(p).party.Status()
-			w.require(!status.Ready || status.Keys == 0, "party %d would sign with a frozen key", p)
+			w.require(w.first(p).party.Status().Keys == 0, "party %d has a frozen key, and not its freeze", p)
 		}
 		w.filter = nil
 		w.run(20000 * ms)
