@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -24,6 +25,7 @@ import (
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/party"
+	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -320,6 +322,7 @@ func (s *side) source() audit.Source {
 	return audit.Source{Secret: s.Secret, Cell: s.Cell, DataDir: s.cfg.DataDir, Copy: true}
 }
 
+// quiet goes by the journal's claims, and by the messages that the party has stored as a seat. Copying and starting write its other results.
 func (s *side) quiet(keep *time.Duration, now time.Time) error {
 	if keep == nil {
 		keep = new(cmp.Or(s.cfg.Retention.Duration, party.DefaultTuning(config.DefaultPool).Retention))
@@ -327,6 +330,13 @@ func (s *side) quiet(keep *time.Duration, now time.Time) error {
 	last, err := audit.LastClaim(s.source())
 	if err := cmp.Or(disk.CheckVolume(s.cfg.DataDir, s.cfg.VolumeNote()), err); err != nil {
 		return fmt.Errorf("when it last signed cannot be told: %w", err)
+	}
+	stored := os.DirFS(s.cfg.DataDir)
+	details, _ := fs.Glob(stored, results.Dir+"/*.msg") // the pattern is sound
+	for _, name := range details {
+		if info, err := fs.Stat(stored, name); err == nil && info.ModTime().After(last) {
+			last = info.ModTime()
+		}
 	}
 	if until := last.Add(*keep); until.After(now) {
 		return fmt.Errorf("it last signed at %s, so wait until %s; every coordinator must have the successor's manifest",

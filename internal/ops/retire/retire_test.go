@@ -5,9 +5,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
 func TestAListIsComparedWithWhatIsHeld(t *testing.T) {
@@ -46,5 +50,24 @@ func TestAnOldKeyMayHaveLostItsLabelButNotGainedAnother(t *testing.T) {
 	}
 	if inherits(listOf(), listOf(old...)) == nil {
 		t.Error("a key that is absent passes")
+	}
+}
+
+func TestAPartyThatOnlyStoredASignatureWaitsToo(t *testing.T) {
+	s, keep := &side{Operator: backup.Operator{Secret: fixture.Seeded(1).Parties[0]}}, time.Hour
+	s.cfg.DataDir = filepath.Join(t.TempDir(), "data")
+	if s.quiet(&keep, time.Now()) == nil {
+		t.Error("it passed with no data directory")
+	}
+	for _, name := range []string{"results/1.v3-4-5dc0.log", "results/1.v3.msg"} {
+		if err := os.CopyFS(s.cfg.DataDir, fstest.MapFS{name: {}}); err != nil {
+			t.Fatal(err)
+		}
+		if err := s.quiet(&keep, time.Now()); (err != nil) != strings.HasSuffix(name, ".msg") {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+	if err := s.quiet(&keep, time.Now().Add(2*keep)); err != nil {
+		t.Errorf("long after: %v", err)
 	}
 }
