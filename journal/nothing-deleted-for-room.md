@@ -18,13 +18,13 @@ Seven real parties on four shared cores each had an 8 MiB volume, `stamp_life` 3
 | Refused | The largest client, 101 batches | Every client, from 29 s on |
 | Refusals that took over 250 ms | 0 | 0 of 3,356 |
 
-`TestFiveClientsFillTheDisksAndLoseNothing` adds kills and a new disk. In one run the alarm came 8 s before the first refusal, half of the refusals took 3 ms and the slowest 40 ms. Signing resumed 30 ms after the last export, 76 ms after the volumes grew, and 363 ms after a start with a lower `retention`.
+`TestFiveClientsFillTheDisksAndLoseNothing` adds kills and a new disk. In one run the alarm came 11 s before the first refusal, half of the refusals took 7 ms and the slowest 55 ms. Signing resumed 27 ms after the last export, 297 ms after the volumes grew, and 530 ms after a start with a lower `retention`. The test's first form did not show that the export was the cause, since a restart just before it had forgotten the coordinator's charge. A model reviewer saw that.
 
 ## What it costs
 
 - **A disk that is too small, or whose audit nobody exports, stops signing.** The manual's 350 GB for the peak has about two hours to spare for an export that fails, by arithmetic.
 - **A flood keeps its room** for the retention. It leaves 3% to the others, and a client that is larger than the flood is refused first.
-- **A flood of refused requests stops its coordinator** for all clients, until the next export. A party cannot charge a client whose tag it has not verified, and a dishonest coordinator could name any.
+- **Refused requests are charged to their coordinator,** since a party cannot charge a client whose tag it has not verified. At first one client with a wrong key thereby stopped its coordinator for all, as in the table. Now a coordinator asks the parties first, which records nothing, while a client has had 256 more refusals than signatures. Such a client's calls take a trip more.
 - **A party with a smaller disk than its peers'** fills with what they sign, and then stands aside.
 - `oncesig dev` keeps signatures for an hour, so its quota holds 10,000 a second. The harness keeps them for 15 minutes.
 
