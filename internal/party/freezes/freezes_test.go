@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/peers/facts"
 	"keelway.example/oncesig/internal/protocol/event"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/approval"
@@ -160,14 +161,21 @@ func (c *cell) gossip() {
 func (c *cell) call(n *node, m wire.FreezeCall) *wire.FreezeReply {
 	n.replies = nil
 	n.Receive(coordinator, &m)
-	c.run()
+	for c.run(); len(n.replies) == 0; c.run() {
+		n.host.Advance(crowdWait)
+		n.Tick()
+	}
 	return n.replies[0]
 }
 
 func (c *cell) ask(n *node, ch freeze.Change) *wire.FreezeReply {
+	return c.call(n, c.certifying(n, ch))
+}
+
+func (c *cell) certifying(n *node, ch freeze.Change) wire.FreezeCall {
 	var tags ident.Tags
 	c.tagger.Tags(ch.Digest(n.cfg.Cluster.ID), &tags)
-	return c.call(n, wire.FreezeCall{Step: wire.FreezeCertify, Client: c.Client.ID(), Tag: tags[n.cfg.Self.Party-1], Request: codec.Append(nil, ch.Fields)})
+	return wire.FreezeCall{Step: wire.FreezeCertify, Client: c.Client.ID(), Tag: tags[n.cfg.Self.Party-1], Request: codec.Append(nil, ch.Fields)}
 }
 
 func (c *cell) expect(reply *wire.FreezeReply, verdict wire.FreezeVerdict, detail string) {
@@ -183,6 +191,9 @@ func (c *cell) certify(ch freeze.Change) *freeze.Record {
 	r := &freeze.Record{Change: ch, Epoch: c.Manifest.Cluster().ID}
 	for i, n := range c.nodes[:4] {
 		reply := c.ask(n, ch)
+		for tries := 0; tries < 10 && reply.Detail == errUncounted.Error(); tries++ { // messages may be lost
+			reply = c.ask(n, ch)
+		}
 		c.expect(reply, wire.FreezeDone, "")
 		r.Certificate[i] = reply.Signature
 	}
@@ -405,6 +416,48 @@ func TestOnlyWhatIsSyncedIsAcknowledged(t *testing.T) {
 	}
 }
 
+func TestAFreezeThatTheDiskRefusesIsObeyedAndCountsForNothingElse(t *testing.T) {
+	c, memo := newCell(t), new(facts.Memo)
+	r := c.make(c.freezing(1))
+	if err := memo.RecallFreezes([][]byte{codec.Append(nil, r.Fields)}); err != nil {
+		t.Fatal(err)
+	}
+	c.nodes[6].disk.SetReadOnly(Dir)
+	n, given := c.restart(6, c.nodes[6].disk), false
+	c.gossip()
+	if c.tell(n, memo); !n.CaughtUp() || !n.stops(1) {
+		t.Fatal("it does not obey the freeze, and sign on")
+	}
+	n.After(c.nodes[0].cfg.Self, c.nodes[0].Head(), func() { given = true })
+	c.gossip()
+	if c.expect(c.store(n, r), wire.FreezeLater, "cannot write"); given || n.Synced() || len(n.Unstored()) == 0 {
+		t.Fatal("it takes the freeze for synced")
+	}
+
+	n.disk.SetReadOnly("")
+	if c.gossip(); !given || !n.Synced() || len(n.Unstored()) > 0 {
+		t.Fatal("it does not write the freeze once it can")
+	}
+	if n.disk.LoseUnsynced(func(int) int { return 0 }); !c.restart(6, n.disk).stops(1) {
+		t.Error("a power cut lost the freeze")
+	}
+}
+
+func TestOnlySoManyFreezesWaitForTheDisk(t *testing.T) {
+	c := newCell(t)
+	c.make(c.freezing(1))
+	c.gossip()
+	n := c.nodes[6]
+	n.cfg.Memory = unwrittenShare * n.log.size
+	n.disk.SetReadOnly(Dir)
+	for name := 2; name <= 3; name++ {
+		c.expect(c.store(n, c.make(c.freezing(name))), wire.FreezeLater, "cannot write")
+	}
+	if err := n.Unread(coordinator); !n.stops(2) || n.stops(3) || !strings.Contains(fmt.Sprint(err), "cannot write") {
+		t.Errorf("it holds %d, and tells a coordinator: %v", len(n.unwritten), err)
+	}
+}
+
 func TestARolledBackPartySignsNothingUntilItHasAllThatThreePeersList(t *testing.T) {
 	c := newCell(t)
 	c.make(c.freezing(1))
@@ -466,14 +519,15 @@ func TestKeysFromATwinWaitForTheFreezesThatItHad(t *testing.T) {
 		})
 		c.run()
 	}
+	first, second := c.certify(c.freezing(1)), c.certify(c.freezing(2))
 	var page wire.Message
 	c.lost = func(m wire.Message) bool {
 		page = m
 		return m.Type() == wire.TypeFreezeReply
 	}
-	c.make(c.freezing(1))
+	c.expect(c.store(twin, first), wire.FreezeDone, "")
 	sendKeys(1)
-	c.make(c.freezing(2))
+	c.expect(c.store(twin, second), wire.FreezeDone, "")
 	for range maxHeld {
 		sendKeys(2)
 	}

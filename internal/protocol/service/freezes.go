@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -15,8 +16,7 @@ type Freezer interface {
 	// Certify returns the change with t parties' signatures. It has no effect yet.
 	Certify(ctx context.Context, ch freeze.Change, a Approval) (*freeze.Record, error)
 	// Store returns once enough parties of every cell obey the change. After Retry, it may hold in some cells.
-	// A party that finds seen outdated does not take the record.
-	Store(ctx context.Context, r *freeze.Record, seen freeze.Seen, a Approval) (Changed, error)
+	Store(ctx context.Context, r *freeze.Record, a Approval) (Changed, error)
 }
 
 type beganKey struct{}
@@ -49,6 +49,18 @@ type Shown struct {
 	By     freeze.Signatures
 	// Reasons has, by a state's index, what most of those parties give as its reason.
 	Reasons map[int]string
+	// Clocks is what those parties' read, which none has signed.
+	Clocks []time.Time
+}
+
+// Skew is how far the median of all the clocks is ahead of the asker's own, which read asked and answered.
+func (s *Shown) Skew(asked, answered time.Time) time.Duration {
+	skews := []time.Duration{0}
+	for _, at := range s.Clocks {
+		skews = append(skews, max(at.Sub(answered), min(at.Add(time.Millisecond).Sub(asked), 0)))
+	}
+	slices.Sort(skews)
+	return skews[len(skews)/2]
 }
 
 // Changed says how firmly a change holds.
