@@ -2,7 +2,7 @@
 
 **Found by** a model tester, on real processes.
 
-Four callers had a median of 390 ms with release 0.7.0, and 137 with 0.6.0. It is now 256 ms, in one run.
+Four callers had a median of 390 ms with release 0.7.0, and 137 with 0.6.0. It was 256 ms with 0.8.0, and is 283 now that [a signature's commit is witnessed](../job-outcomes.md), in one run each.
 
 **Cause.** A job takes two commits, and waits for part of another. Each has four syncs: two of SQLite's journal, one of the file, and one to clear the journal. A fifth, of the directory, has gone. The next commit now also waits an eighth of the last one's time, so that the jobs which that one began can end in it.
 

@@ -87,7 +87,9 @@ func (w *world) Verify(context.Context, string) error { return nil }
 func (w *world) Refresh(context.Context) error { return nil }
 
 func (w *world) Show(context.Context) (err error) {
-	time.Sleep(w.trip)
+	var trip time.Duration
+	w.locked(func() { trip = w.trip })
+	time.Sleep(trip)
 	w.travel()
 	w.locked(func() {
 		if w.fault() {
@@ -497,7 +499,6 @@ func TestAJobEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {
 			w.want("signed", sign(g))
 			time.Sleep(time.Minute)
 			w.want("signed", cancel(g))
-			time.Sleep(time.Minute)
 			w.locked(func() { w.revoked, w.trip = true, w.trip/2 })
 			w.want("denied", sign(g))
 		})
