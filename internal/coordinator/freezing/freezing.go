@@ -82,7 +82,7 @@ func (d *Desk) Read(q *freeze.Query, call *Call, done func(service.Shown, *servi
 	d.start(wire.FreezeCall{Step: wire.FreezeRead, Request: codec.Append(nil, q.Fields)}, call, &poll{
 		hear: func(p ident.Party, m *wire.FreezeReply) bool {
 			digest := m.States.Digest(d.epoch.Cluster().ID, q)
-			last = service.Shown{States: m.States, By: said[digest].By}
+			last = service.Shown{States: m.States, By: said[digest].By, Clocks: append(said[digest].Clocks, time.UnixMilli(m.Clock))}
 			enough := d.collect(freeze.Shown, digest, &last.By, d.epoch.Threshold)(p, m)
 			said[digest], reasons[p] = last, m.Reasons
 			return enough
@@ -120,15 +120,12 @@ func (d *Desk) Certify(ch *freeze.Change, call *Call, done func(*freeze.Record, 
 }
 
 // Store gives every party the record, and succeeds once every lane has one that has synced it.
-func (d *Desk) Store(r *freeze.Record, seen freeze.Seen, call *Call, done func(service.Changed, *service.Refusal)) {
+func (d *Desk) Store(r *freeze.Record, call *Call, done func(service.Changed, *service.Refusal)) {
 	var result service.Changed
 	cluster := d.epoch.Cluster()
 	m := wire.FreezeCall{Step: wire.FreezeStore, Records: [][]byte{codec.Append(nil, r.Fields)}}
 	if call.Taken.Present() != 0 {
 		m.Taken = call.Taken[:]
-	}
-	if len(seen) > 0 {
-		m.Request = codec.Append(nil, seen.Fields)
 	}
 	d.start(m, call, &poll{
 		hear:  d.collect(freeze.Synced, r.ID(), &result.Synced, policy.Revokers(cluster)),
@@ -235,7 +232,9 @@ func (d *Desk) refusal(p *poll) *service.Refusal {
 		}
 		if code, final := finalCodes[m.Verdict]; final && p.alike(m.Verdict) >= d.epoch.Threshold {
 			if code == service.UnknownKey && d.DoubtKeys != nil && d.DoubtKeys() != nil {
-				return d.DoubtKeys()
+				doubt := *d.DoubtKeys()
+				doubt.Message = "this cell " + service.LacksKey + "s that the call names, but " + doubt.Message
+				return &doubt
 			}
 			return &service.Refusal{Code: code, Message: strings.ToValidUTF8(m.Detail, "")}
 		}
