@@ -259,8 +259,8 @@ func TestTheSolanaExamplePaysEachJobOnceWithinItsLimits(t *testing.T) {
 	p.rpc("sendTransaction", slices.Concat([]byte{1}, signature, lost.Message))
 	p.rpc("expire")
 	finish("lost")
-	finish("unsigned") // four
-	finish("unsent")   // five: a rebuilt transaction counts again
+	finish("unsigned")                                                                               // four
+	finish("unsent")                                                                                 // five: a rebuilt transaction counts again
 	if end, err := os.ReadFile(filepath.Join(p.dir, "unsigned.sig1")); string(end) != "never_paid" { // it was withdrawn, so the worker read the blocks
 		t.Errorf("the expired draft was not cancelled: %q, %v", end, err)
 	}
