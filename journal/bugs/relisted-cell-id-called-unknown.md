@@ -12,6 +12,6 @@
 
 A brand-new cell that is filled by `backup restore` [waits too](restored-new-cell-ids-called-unknown.md).
 
-**Test.** `TestACellThatIsListedAgainWaitsForOneThatStayed` and `TestAnIDOfAnUnlistedCellIsUnknownOnlyOnEveryListedCellsWord` in `test/e2e`. The tester's script demanded that the cell sign during the cut. Its adapted copy lets it refuse, and then demands that it sign once the cut heals.
+**Test.** `TestACellThatIsListedAgainWaitsForOneThatStayed` and `TestAnIDOfAnUnlistedCellIsGivenUpOnlyOnEveryListedCellsWord` in `test/e2e`. The tester's script demanded that the cell sign during the cut. Its adapted copy lets it refuse, and then demands that it sign once the cut heals.
 
 State: fixed

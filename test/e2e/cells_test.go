@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,20 +104,38 @@ func TestALabelThatExistsIsAnsweredWithTheFirstCellDown(t *testing.T) {
 	}
 }
 
+func TestARefusalToMakeKeysNamesTheSecondCellsAbsentParties(t *testing.T) {
+	c := start(t, twoOfThree(2))
+	c.Kill(c.Parties[4:]...)
+	c.Await(func() error {
+		if got := c.postOnce("/v1/keys", `{"labels": ["new"]}`, `"retry"`); !strings.Contains(strings.ReplaceAll(string(got), " ", ""), `"absent":[2,3]`) {
+			return errors.New(string(got))
+		}
+		return nil
+	})
+}
+
 // The first cell of a successor would have the same number.
-func TestAnIDOfARemovedCellIsRefusedForGood(t *testing.T) {
+func TestARestartedCoordinatorDoubtsTheIDsOfARemovedCell(t *testing.T) {
 	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}})
 	added, err := c.AddCell(100)
 	c.Must(err)
 	c.Start(added...)
 	id := c.idIn(100, c.Client(c.Coordinators[1]))
+	restarted := c.Coordinators[0]
 	c.Must(c.RemoveCell(100))
-	c.Stop(added...)
-	c.Restart(c.Coordinators...)
-	c.AwaitReady(c.Coordinators...)
-	if _, err := c.api.Sign(t.Context(), id, c.Keys[0].ID, []byte("pay")); !errors.Is(err, client.ErrOutcomeUnknown) {
-		t.Errorf("got %v", err)
-	}
+	c.Restart(restarted)
+	c.AwaitReady(restarted)
+	c.Await(func() error {
+		got := c.post(restarted, id, "pay")
+		if got.Code != client.ErrRetry {
+			t.Fatalf("the other coordinator may still sign the ID, and it gets %+v", got)
+		} else if !got.InDoubt {
+			return got.err()
+		}
+		return nil
+	})
+	c.signsAlike(id, c.Keys[0], c.Client(c.Coordinators[1]))
 }
 
 func TestACoordinatorThatLacksANewCellGivesNoFinalAnswerForItsIDs(t *testing.T) {
@@ -133,14 +152,14 @@ func TestACoordinatorThatLacksANewCellGivesNoFinalAnswerForItsIDs(t *testing.T) 
 	c.Must(c.Host(behind).Edit(nil, func(cfg *config.Coordinator) { cfg.Manifest = stale }))
 	c.Restart(behind)
 	c.AwaitReady(behind)
-	if got := c.post(behind, id, "pay"); got.Code != client.ErrRetry {
+	if got := c.post(behind, id, "pay"); got.Code != client.ErrRetry || got.InDoubt {
 		t.Errorf("a signed ID gets %+v", got)
 	}
 
 	c.Must(c.RemoveCell(1))
 	c.Stop(added...)
 	c.Await(func() error {
-		if got := c.post(behind, id, "pay"); got.Code != client.ErrOutcomeUnknown {
+		if got := c.post(behind, id, "pay"); !got.InDoubt {
 			return fmt.Errorf("once the cell is removed, its ID gets %+v", got)
 		}
 		return nil

@@ -48,6 +48,7 @@ type reply struct {
 	Signature []byte           `json:"signature"`
 	Code      client.Code      `json:"code"`
 	Message   string           `json:"message"`
+	InDoubt   bool             `json:"in_doubt"`
 }
 
 func (r reply) err() error {

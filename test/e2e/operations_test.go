@@ -42,7 +42,7 @@ func TestRefusalsThatReachNoCellAreCounted(t *testing.T) {
 	c := start(t, twoOfThree(1))
 	via := c.Coordinators[0]
 	c.post(via, client.RequestID(ident.Stamp{Cell: 9}.String()+".job"), "of a cell that is not listed")
-	c.awaitMetric(via, `oncesig_coordinator_refused_total{cell="none",code="outcome_unknown"} 1`)
+	c.awaitMetric(via, `oncesig_coordinator_refused_total{cell="none",code="retry"} 1`)
 
 	c.Kill(c.Parties...)
 	request, err := http.NewRequest(http.MethodPost, via.URL()+"/v1/sign", strings.NewReader(`{"label": "that nobody can look up", "message": ""}`))
@@ -51,7 +51,7 @@ func TestRefusalsThatReachNoCellAreCounted(t *testing.T) {
 	response, err := web.Do(request)
 	c.Must(err)
 	response.Body.Close()
-	c.awaitMetric(via, `oncesig_coordinator_refused_total{cell="none",code="retry"} 1`)
+	c.awaitMetric(via, `oncesig_coordinator_refused_total{cell="none",code="retry"} 2`)
 }
 
 func TestPolicyIsReloadedAndNeverGoesBack(t *testing.T) {

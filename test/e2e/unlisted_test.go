@@ -71,7 +71,7 @@ func TestANewCellTakesNoKeysFromALonePartyThatMissedAFreeze(t *testing.T) {
 	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[1], "", false)
 }
 
-func TestAnIDOfAnUnlistedCellIsUnknownOnlyOnEveryListedCellsWord(t *testing.T) {
+func TestAnIDOfAnUnlistedCellIsGivenUpOnlyOnEveryListedCellsWord(t *testing.T) {
 	c := start(t, twoOfThree(3))
 	id, via := c.idIn(1, c.Client(c.Coordinators[1])), c.Coordinators[0]
 	third := slices.Clone(c.Parties[6:])
@@ -79,21 +79,21 @@ func TestAnIDOfAnUnlistedCellIsUnknownOnlyOnEveryListedCellsWord(t *testing.T) {
 	c.Must(c.RemoveCell(1))
 	c.Restart(via)
 	c.AwaitReady(via)
-	awaitUnknown := func() {
+	awaitDoubt := func() {
 		c.Await(func() error {
-			if got := c.post(via, id, "pay"); got.Code != client.ErrOutcomeUnknown {
+			if got := c.post(via, id, "pay"); !got.InDoubt {
 				return fmt.Errorf("the ID gets %+v", got)
 			}
 			return nil
 		})
 	}
-	awaitUnknown()
+	awaitDoubt()
 	c.Kill(third...)
-	if got := c.post(via, id, "pay"); got.Code != client.ErrRetry {
+	if got := c.post(via, id, "pay"); got.Code != client.ErrRetry || got.InDoubt {
 		t.Errorf("the cell that is out of reach may know of a later revision, and the ID gets %+v", got)
 	}
 	c.Start(third...)
-	awaitUnknown()
+	awaitDoubt()
 }
 
 func TestAnOldPartyTakesASuccessorsRemovalsFromItsFile(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/loop"
@@ -46,27 +45,24 @@ var (
 
 // read puts the question to the best cell. If that cannot tell, it asks the two lowest.
 func (q question[Request, Result]) read(ctx context.Context, v *view, r Request, a service.Approval) (Result, error) {
-	began := time.Now()
-	result, err := q.askServing(ctx, v, r, a)
-	settled := !isRetry(err) && (q.unsettled == nil || !q.unsettled(result))
-	if settled || !v.bothReady() {
-		return result, err
-	}
-	ctx, cancel := context.WithDeadline(ctx, began.Add(askAgainWithin))
+	again, cancel := context.WithTimeout(ctx, askAgainWithin)
 	defer cancel()
-	if ctx.Err() != nil {
+	result, err := q.askServing(ctx, again, v, r, a)
+	settled := !isRetry(err) && (q.unsettled == nil || !q.unsettled(result))
+	if settled || !v.bothReady() || again.Err() != nil {
 		return result, err
 	}
 	a.Lowest = v.lowest()
-	again, againErr := q.askBoth(ctx, v.maker.keys, v.second.keys, r, a)
-	if isRetry(againErr) {
+	joined, joinedErr := q.askBoth(again, v.maker.keys, v.second.keys, r, a)
+	if isRetry(joinedErr) {
 		return result, err
 	}
-	return again, againErr
+	return joined, joinedErr
 }
 
-// askServing asks the best cell. If that fails meanwhile, it does not wait for it, but asks the one that takes its place.
-func (q question[Request, Result]) askServing(ctx context.Context, v *view, r Request, a service.Approval) (Result, error) {
+// askServing asks the best cell. If that fails meanwhile, it does not wait for it, but asks the one that takes its place,
+// for as long as again lasts.
+func (q question[Request, Result]) askServing(ctx, again context.Context, v *view, r Request, a service.Approval) (Result, error) {
 	c := cmp.Or(v.serving(), v.stamps[0])
 	replaced := func() bool { return !c.able() && v.serving() != nil }
 	there, leave := context.WithCancel(ctx)
@@ -79,8 +75,8 @@ func (q question[Request, Result]) askServing(ctx context.Context, v *view, r Re
 		}
 	}()
 	result, err := q.ask(c.keys, there, r, a)
-	if isRetry(err) && replaced() && ctx.Err() == nil {
-		return q.ask(cmp.Or(v.serving(), c).keys, ctx, r, a)
+	if isRetry(err) && replaced() && again.Err() == nil {
+		return q.ask(cmp.Or(v.serving(), c).keys, again, r, a)
 	}
 	return result, err
 }

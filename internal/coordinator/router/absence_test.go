@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/desk"
@@ -133,6 +134,26 @@ func TestAQuestionLeavesACellThatFailsUnderIt(t *testing.T) {
 		v := &view{stamps: []*cell{{fitness: first, keys: first}, {fitness: readyCell{}, keys: shelf{labels: "a"}}}}
 		if key, err := finding.read(ctx, v, service.FindKey{Label: "a"}, service.Approval{}); key != keyFor("a") {
 			t.Errorf("it got %v, %v", key, err)
+		}
+	})
+}
+
+// stuck is a cell that waits for the first.
+type stuck struct{ shelf }
+
+func (stuck) Find(ctx context.Context, _ service.FindKey, _ service.Approval) (service.KeyInfo, error) {
+	<-ctx.Done()
+	return service.KeyInfo{}, &service.Refusal{Code: service.Retry}
+}
+
+func TestAQuestionThatLeavesACellIsStillRefusedWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		first, began := new(dying), time.Now()
+		v := &view{stamps: []*cell{{fitness: first, keys: first}, {fitness: readyCell{}, keys: stuck{}}}}
+		if _, err := finding.read(ctx, v, service.FindKey{Label: "a"}, service.Approval{}); !isRetry(err) || time.Since(began) >= time.Second {
+			t.Errorf("it got %v after %v", err, time.Since(began))
 		}
 	})
 }

@@ -1,9 +1,8 @@
 // Package router makes one service of all cells: each call goes to the cell that
 // its stamp names, and new request IDs to a cell that has room.
 //
-// Coordinators that were running serve a removed cell for 15 minutes, and may sign an ID there that a
-// restarted one has called unknown. So for its first 15 minutes a coordinator gives a cancel of such
-// an ID no outcome.
+// Coordinators that were running serve a removed cell for 15 minutes. One that starts cannot tell when that
+// began, so for its own first 15 minutes it says that the IDs of a cell which is not listed are in doubt.
 //
 // A coordinator that only a successor lists answers the old epoch's request IDs with retry.
 package router
@@ -109,26 +108,28 @@ func waited(call *service.Call) time.Duration {
 // refuseUnlisted gives a final answer only for a cell that has gone, with its results: by the
 // parties' word, since this coordinator's manifest may be behind, or by a retirement (rule 31).
 func (r *Router) refuseUnlisted(v *view, number ident.Cell, calls []*service.Call) {
-	answer := func(gone bool) {
-		if gone {
-			r.refuse(calls, service.OutcomeUnknown, fmt.Sprintf("the request ID belongs to cell %d, which is not in the cluster; "+
-				"send the same message under a new ID", number))
-			return
-		}
-		r.refuse(calls, service.Retry, fmt.Sprintf("the request ID belongs to cell %d, which may be in a manifest that this coordinator lacks; "+
-			"ask another", number))
-	}
 	if number < v.manifest.FirstCell {
-		answer(true)
+		r.refuseWith(calls, unlisted(number, true, false))
 		return
 	}
 	calls = slices.Clone(calls) // which is its caller's again once Submit returns
-	v.noCell(number, func(gone bool) {
-		if gone && time.Since(r.started) < retirement {
-			calls = r.doubtCancels(number, calls)
-		}
-		answer(gone)
-	})
+	v.noCell(number, func(gone bool) { r.refuseWith(calls, unlisted(number, gone, time.Since(r.started) < retirement)) })
+}
+
+// unlisted is the refusal for an ID of a cell that the manifest lacks. Other coordinators may still serve one that has lately gone.
+func unlisted(number ident.Cell, gone, lately bool) *service.Refusal {
+	why := &service.Refusal{Code: service.Retry, Message: fmt.Sprintf("the request ID belongs to cell %d, which ", number)}
+	switch {
+	case !gone:
+		why.Message += "may be in a manifest that this coordinator lacks; ask another"
+	case lately:
+		why.InDoubt = true
+		why.Message += "is not listed, though another coordinator may still sign there; so it is in doubt: ask another, or treat it as signed"
+	default:
+		why.Code = service.OutcomeUnknown
+		why.Message += "is not in the cluster; send the same message under a new ID"
+	}
+	return why
 }
 
 // noCell passes done whether every listed cell says that another is not listed. Any one of them could have let it begin to sign.
@@ -145,21 +146,6 @@ func (v *view) noCell(number ident.Cell, done func(gone bool)) {
 			})
 		})
 	}
-}
-
-// doubtCancels refuses the cancels among calls about a removed cell, and returns the others. Coordinators that
-// have run for longer may still sign there, which a cancel here cannot stop. This can only withhold an outcome.
-func (r *Router) doubtCancels(number ident.Cell, calls []*service.Call) (others []*service.Call) {
-	why := &service.Refusal{Code: service.Retry, InDoubt: true, Message: fmt.Sprintf(
-		"this ID is in doubt: cell %d has been removed, and another coordinator may still sign there; ask another, or treat it as signed", number)}
-	for _, call := range calls {
-		if call.Op == service.Cancel {
-			r.refuseWith([]*service.Call{call}, why)
-		} else {
-			others = append(others, call)
-		}
-	}
-	return others
 }
 
 func (r *Router) refuse(calls []*service.Call, code service.Code, message string) {
@@ -269,7 +255,24 @@ func (k cellKeys) create(ctx context.Context, r service.CreateKeys, a service.Ap
 			return made, again
 		}
 	}
-	return keys, err
+	return keys, v.blameSecond(err)
+}
+
+// blameSecond names the second cell's absent parties in a refusal to make keys, if too few are left to copy them.
+func (v *view) blameSecond(err error) error {
+	why, refused := errors.AsType[*service.Refusal](err)
+	if !refused || why.Code != service.Retry || why.Absent != 0 || v.second == nil {
+		return err
+	}
+	var alive ident.PartySet
+	v.second.Step(func() { alive = v.second.machine.Desk().Alive() })
+	if alive.Len() >= v.cluster.Threshold {
+		return err
+	}
+	named := *why
+	named.Absent = v.cluster.Everyone() &^ alive
+	named.Message += fmt.Sprintf("; parties %v of cell %d cannot be reached", named.Absent, v.second.number)
+	return &named
 }
 
 func isRetry(err error) bool { return hasCode(err, service.Retry) }

@@ -126,3 +126,14 @@ func TestALookupThatReachedNoPartyIsNeverNotFound(t *testing.T) {
 	r.Adopt(next.Manifest)
 	lookUp(0, service.OutcomeUnknown)
 }
+
+func TestAnIDOfAnUnlistedCellEndsOnlyOnceNoCoordinatorMayServeIt(t *testing.T) {
+	for _, c := range []struct {
+		gone, lately, inDoubt bool
+		want                  service.Code
+	}{{false, true, false, service.Retry}, {false, false, false, service.Retry}, {true, true, true, service.Retry}, {true, false, false, service.OutcomeUnknown}} {
+		if got := unlisted(1, c.gone, c.lately); got.Code != c.want || got.InDoubt != c.inDoubt {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
