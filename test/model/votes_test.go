@@ -7,6 +7,7 @@ package model
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -48,12 +49,21 @@ const (
 	fourAreProof        slip = "never_signed takes the word of four seats"
 	invalidVoteCounts   slip = "an invalid vote counts"
 	fourPromisesAlways  slip = "a later ballot asks only its lane"
+	oneVoteChooses      slip = "one vote chooses among four declared seats"
+	skipsDeclared       slip = "a canvass leaves out a seat that an earlier ballot declared"
+	forgetsProposed     slip = "seats forget a ballot that has proposed"
+	forgottenProposes   slip = "a ballot that seats were told to forget proposes"
+	forgetsNothing      slip = "seats never forget a ballot"
+	closedSeatStores    slip = "a seat that has closed the name takes a result"
+	sixAreClosed        slip = "outcome_unknown takes the word of six seats"
 )
 
 // world is what may go wrong, besides silence.
 type world struct {
 	cancels bool
-	clone   bool // party 0's memory is copied at some time; every ballot then declares the whole stamp
+	whole   bool // every ballot declares the whole stamp
+	closes  bool // seats close the name, at any time
+	clone   bool // party 0's memory is copied at some time; a canvass is then answered by five parties, and by every declared seat
 	liars   int  // the first parties
 }
 
@@ -72,6 +82,7 @@ type seat struct {
 	met                 set // the ballots that it has promised
 	vote                vote
 	released, cancelled bool
+	closed, holds       bool // a result
 }
 
 type promise struct {
@@ -105,6 +116,7 @@ type walk struct {
 	made    signature // the latest that has all its shares
 	stored  set
 	denied  bool // a caller was told never_signed
+	ended   bool // or outcome_unknown
 }
 
 func (w *walk) lies(party int) bool { return party < w.liars }
@@ -132,7 +144,7 @@ func (w *walk) begin(owner int, declared set, cancels bool) int {
 func (w *walk) promise(number, party int, s *seat) {
 	b := w.ballots[number]
 	s.cancelled = s.cancelled || b.cancels
-	if b.heard.has(party) || number < s.promised && !w.lies(party) {
+	if b.heard.has(party) || s.closed || number < s.promised && !w.lies(party) {
 		return
 	}
 	p := promise{s.met, s.vote}
@@ -182,6 +194,41 @@ func (w *walk) mayDisregard(by, earlier *ballot) bool {
 	return own && w.slip != disregardsNothing && (earlier.proposed == nil || w.slip == disregardsProposed)
 }
 
+func (w *walk) uncanvassed(earlier *ballot, heard set) bool {
+	return w.clone && w.slip != skipsDeclared && earlier.declared != everyone && earlier.declared&^heard != 0
+}
+
+// forget has a ballot's owner tell some seats that it will never propose.
+func (w *walk) forget(number int, reached set) {
+	b := w.ballots[number]
+	if b.proposed != nil && w.slip != forgetsProposed || w.slip == forgetsNothing {
+		return
+	}
+	b.disregarded = b.disregarded || w.slip != forgottenProposes
+	for party := range parties {
+		if reached.has(party) {
+			w.seat(party).met &^= 1 << number
+		}
+	}
+}
+
+// close asks some seats to close the name. One that has a result gives that instead.
+func (w *walk) close(reached set) {
+	closed := 0
+	for party := range parties {
+		s := w.seat(party)
+		if s.closed = s.closed || reached.has(party) && !s.holds; s.closed {
+			s.cancelled, closed = true, closed+1
+		}
+	}
+	w.ended = w.ended || closed == parties || w.slip == sixAreClosed && closed == parties-1
+}
+
+// publish brings what was chosen to a seat, however late.
+func (w *walk) publish(s *seat) {
+	s.holds = s.holds || w.stored != 0 && (!s.closed || w.slip == closedSeatStores)
+}
+
 // propose applies the rule to some of a ballot's promises.
 func (w *walk) propose(number int, heeded set) {
 	b, promises, ofEarlier := w.ballots[number], threshold, threshold
@@ -200,7 +247,7 @@ func (w *walk) propose(number int, heeded set) {
 	}
 	highest, met := w.highest(b, heeded)
 	for e := highest.ballot + 1; e < number && w.slip != ignoresEarlier; e++ {
-		if earlier := w.ballots[e]; met.has(e) && (heeded&earlier.declared).size() < ofEarlier {
+		if earlier := w.ballots[e]; met.has(e) && ((heeded&earlier.declared).size() < ofEarlier || w.uncanvassed(earlier, heeded)) {
 			if !w.mayDisregard(b, earlier) {
 				return
 			}
@@ -216,7 +263,7 @@ func (w *walk) propose(number int, heeded set) {
 
 func (w *walk) vote(number, which, party int) {
 	b, s := w.ballots[number], w.seat(party)
-	if number < s.promised && w.slip != votesBelowPromise && !w.lies(party) || s.cancelled && w.slip == cancelStopsVotes {
+	if s.closed || number < s.promised && w.slip != votesBelowPromise && !w.lies(party) || s.cancelled && w.slip == cancelStopsVotes {
 		return
 	}
 	if s.vote = (vote{number, b.proposed[which]}); w.slip != voteIsNoPromise {
@@ -227,7 +274,10 @@ func (w *walk) vote(number, which, party int) {
 	}
 	need := b.declared.size() - threshold + 1
 	if w.slip == fewVotes {
-		need = max(1, need-1)
+		need--
+	}
+	if w.slip != oneVoteChooses {
+		need = max(need, 2)
 	}
 	if b.voters[which].size() >= need || w.slip == storesOnVoting {
 		w.stored |= 1 << b.proposed[which]
@@ -254,9 +304,14 @@ func (w *walk) step() {
 	}
 	b, reached := w.ballots[number], w.some(1+w.dice.IntN(parties))
 	switch move := w.dice.IntN(9); {
+	case move == 1 && !w.clone && !w.closes:
+		w.forget(number, []set{everyone, reached}[w.dice.IntN(2)])
+	case move == 1 && w.closes:
+		w.close(reached)
+		w.publish(w.seat(w.dice.IntN(parties)))
 	case move == 0 && latest < ballots:
 		w.beginAny()
-	case move == 1 && w.clone && !w.cloned:
+	case move < 3 && w.clone && !w.cloned:
 		w.seats[parties], w.cloned = w.seats[0], true
 	case move < 4 && b.cancels, move == 2:
 		for party := range parties {
@@ -281,8 +336,11 @@ func (w *walk) step() {
 }
 
 func (w *walk) beginAny() {
+	if last := len(w.ballots) - 1; last > 0 && w.dice.IntN(4) == 0 {
+		w.forget(last, everyone)
+	}
 	declared := everyone
-	if !w.clone && w.dice.IntN(2) == 0 {
+	if !w.whole && w.dice.IntN(2) == 0 {
 		declared = w.some(threshold + w.dice.IntN(2))
 	}
 	w.begin(w.dice.IntN(2), declared, w.cancels && w.dice.IntN(3) == 0)
@@ -297,12 +355,14 @@ func (w *walk) broken() string {
 		return "two signatures are stored"
 	case w.denied && w.made != 0:
 		return "a name that was never signed has a signature"
+	case w.ended && slices.ContainsFunc(w.seats[:], func(s seat) bool { return s.holds }):
+		return "a name that has ended has a result"
 	}
 	return ""
 }
 
-// finish has one more ballot run alone, with four honest seats up. It must get a signature chosen, unless another
-// coordinator's ballot, or one that proposed, has declared a seat that is down, or the name is cancelled and they have no vote.
+// finish has one more ballot run alone, with four honest seats up. It must get a signature chosen, unless
+// a ballot that proposed has declared a seat that is down, or the name is cancelled and they have no vote.
 func (w *walk) finish() string {
 	up := w.some(threshold)
 	for up&(1<<w.liars-1) != 0 {
@@ -313,9 +373,12 @@ func (w *walk) finish() string {
 		s := &w.seats[party]
 		cancelled, voted = cancelled || up.has(party) && s.cancelled, voted || up.has(party) && s.vote.signature != 0
 	}
-	for _, earlier := range w.ballots[1:] {
-		if (earlier.declared&up).size() < threshold && (earlier.owner != 0 || earlier.proposed != nil) {
+	for e, earlier := range w.ballots[1:] {
+		if (earlier.declared&up).size() < threshold && earlier.proposed != nil {
 			return ""
+		}
+		if earlier.owner != 0 {
+			w.forget(e+1, up)
 		}
 	}
 	number := w.begin(0, everyone, false)
@@ -339,7 +402,7 @@ func (w *walk) finish() string {
 }
 
 // tally shows that walks get somewhere.
-type tally struct{ walks, contested, denied int }
+type tally struct{ walks, contested, denied, ended int }
 
 // search returns the first promise that some walk breaks.
 func search(in world, with slip, walks int) (broken string, seen tally) {
@@ -356,7 +419,10 @@ func search(in world, with slip, walks int) (broken string, seen tally) {
 		if w.denied {
 			seen.denied++
 		}
-		if broken = w.broken(); broken == "" && !in.clone {
+		if w.ended && w.stored != 0 {
+			seen.ended++
+		}
+		if broken = w.broken(); broken == "" && !in.clone && !in.closes {
 			broken = w.finish()
 		}
 		if broken != "" {
@@ -366,19 +432,21 @@ func search(in world, with slip, walks int) (broken string, seen tally) {
 	return broken, seen
 }
 
-const walks = 20_000
+const walks = 40_000
 
 var (
-	honest  = world{}
-	cancels = world{cancels: true}
-	clone   = world{cancels: true, clone: true}
-	liars   = world{cancels: true, liars: parties - threshold}
+	honest      = world{}
+	cancels     = world{cancels: true}
+	closes      = world{closes: true}
+	clone       = world{cancels: true, clone: true, whole: true}
+	narrowClone = world{clone: true}
+	liars       = world{cancels: true, liars: parties - threshold}
 )
 
 func TestSeatsChooseOneSignature(t *testing.T) {
-	for _, in := range []world{honest, cancels, clone, liars} {
+	for _, in := range []world{honest, cancels, closes, clone, narrowClone, liars} {
 		broken, seen := search(in, none, walks)
-		if broken != "" || seen.contested < walks/10 || in.cancels && seen.denied < walks/100 {
+		if broken != "" || !in.closes && seen.contested < walks/10 || in.cancels && seen.denied < walks/100 || in.closes && seen.ended < walks/100 {
 			t.Errorf("in %+v: %q, after %+v", in, broken, seen)
 		}
 	}
@@ -390,7 +458,8 @@ func TestEachSlipBreaksAPromise(t *testing.T) {
 		votesBelowPromise: honest, firstVoteWins: honest, proposesTwice: honest, voteIsNoPromise: honest, storesOnVoting: honest,
 		disregardsProposed: honest, disregardedProposes: honest, disregardsOthers: honest, disregardsNothing: honest,
 		cancelStopsVotes: cancels, cancelStopsNothing: cancels, voteIsProof: cancels,
-		fourAreProof: liars, invalidVoteCounts: liars, fourPromisesAlways: clone,
+		fourAreProof: liars, invalidVoteCounts: liars, fourPromisesAlways: clone, oneVoteChooses: narrowClone, skipsDeclared: narrowClone,
+		forgetsProposed: honest, forgottenProposes: honest, forgetsNothing: honest, closedSeatStores: closes, sixAreClosed: closes,
 	} {
 		if broken, seen := search(in, with, walks); broken == "" {
 			t.Errorf("no walk fails if %s", with)
