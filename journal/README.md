@@ -60,6 +60,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Verify a published signature only when it is disputed](invalid-results.md). Stands? Yes, but no share is kept beside it.
 - [A caller only sends its ID again](votes-callers.md)
 - [A seat votes for a batch at a time, and signers see to the result](votes-at-the-seat.md)
+- [Close a name whose doubt would last, and keep narrowed ballots](closing-names.md)
 - [Why votes recovered slowly on real processes](votes-recover.md)
 - [The packages gather concurrent calls](gathering-calls.md)
 - [Members rebuild a signature that nobody published](orphans.md)

@@ -1,6 +1,6 @@
 # Sign, then vote
 
-**Stands.** It is rules 11 to 13. The proposer is in `internal/coordinator/{ballot,call}`; [the seat](votes-at-the-seat.md) and [the caller](votes-callers.md) have entries of their own. It replaces [kept shares](request-ids.md), [tries](tries.md), [ratifying](ratifying.md) and [orphans](orphans.md).
+**Stands.** It is rules 11 to 13. The proposer is in `internal/coordinator/{ballot,call}`; [the seat](votes-at-the-seat.md) and [the caller](votes-callers.md) have entries of their own. [A later entry](closing-names.md) mends the doubt and the clone of the last table but one. It replaces [kept shares](request-ids.md), [tries](tries.md), [ratifying](ratifying.md) and [orphans](orphans.md).
 
 ## The problem
 

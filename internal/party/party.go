@@ -244,6 +244,8 @@ func (p *Party) fromCoordinator(link *presence.Link, m wire.Message) {
 		p.book.Propose(from, m)
 	case *wire.Publish:
 		p.book.Publish(from, m)
+	case *wire.Lapses:
+		p.book.Lapses(from, m)
 	case *wire.Lease:
 		changed := p.lanes.Lease(from, m)
 		if changed { // pump looks at every lease, and coordinators repeat themselves just when it is behind

@@ -31,6 +31,8 @@ func (p *Party) serveRequests() {
 		Binding:    cfg.Manifest.Binding,
 		Alive:      func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
 		Piggyback:  func(to ident.Peer, m wire.Message) { p.links.Piggyback(to, m, presence.Period) },
+		Replaced:   p.links.Replaced,
+		Owner:      p.owner,
 		HeardAt:    p.heardAt,
 		SilentFrom: p.silentFrom,
 		CutOff:     p.cutOff,
@@ -67,12 +69,20 @@ func (p *Party) heardAt(peer ident.Peer) time.Duration {
 
 // silentFrom is when a process's next beat will be well overdue, or zero if its link is down.
 func (p *Party) silentFrom(run ident.Incarnation) time.Duration {
-	for _, l := range p.links.All() {
-		if now := p.host.Now(); l.Peer.Incarnation == run && !l.Down {
-			return now - l.Quiet(now) + presence.Overdue
-		}
+	if owner, linked := p.owner(run); linked {
+		now := p.host.Now()
+		return now - p.links.Find(owner).Quiet(now) + presence.Overdue
 	}
 	return 0
+}
+
+func (p *Party) owner(run ident.Incarnation) (_ ident.Peer, linked bool) {
+	for _, l := range p.links.All() {
+		if l.Peer.Incarnation == run && !l.Peer.IsParty() {
+			return l.Peer, true
+		}
+	}
+	return ident.Peer{}, false
 }
 
 // roundTrip is the longest from this party to another member of a lane.

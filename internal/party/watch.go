@@ -77,7 +77,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 		}
 		return b
 	}
-	b.Full = p.space.NoRoomFor(to.Peer.Coordinator)
+	b.Full = p.space.NoRoomFor(to.Peer.Coordinator) && p.unready() == "" // so it still answers questions
 	b.Ready, b.Hung = b.Ready && !b.Full && p.unadmittedLink(to.Peer) == nil, p.spends.Hung()
 	b.Awaited, b.Felt, b.KeyRuns = p.spends.Awaited(to.Peer), p.links.Felt(), p.keys.RecordedRuns()
 	if own := p.keys.Tallies(); own.Mark() != to.Beat.Tallied {

@@ -6,7 +6,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 - [Marks that are made after a handover reach the successor only through a coordinator that both epochs list](marks-after-handover-need-a-carrier.md)
 - [`SignJob` signs again after `sqlstore`'s database goes back to a snapshot in place](sqlstore-restored-in-place-signs-again.md)
-- [An ID that ran out of time under narrowed ballots stays in doubt if parties then restart](lapsed-ballots-leave-doubt.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
@@ -500,6 +499,10 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Keys and cells (`keys`, `coordinator/desk`, `coordinator/router`)
 
+- [A restarted coordinator denied a removed cell's signatures while that cell ran](restarted-coordinator-ends-removed-cells-ids.md)
+- [A restarted coordinator handed out stamps of a successor that had no keys](restart-hands-out-stamps-that-cannot-sign.md)
+- [With the second cell down, a refusal to make keys named nobody, and the packages waited a minute](create-hangs-while-second-cell-is-down.md)
+- [When the first of two cells fell silent, a listing of keys was refused only after 1.4 s](listing-late-when-first-cell-freezes.md)
 - [After all seven parties started on empty directories, a label got a second key](all-disks-lost-label-moves.md)
 - [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](cancel-in-removed-cell-then-signed.md)
 - [Redials that had been cancelled held up the rest of a program's](cancelled-redials-keep-their-place.md)
@@ -718,6 +721,11 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Request IDs (`coordinator/call`, `party/requests`)
 
+- [After a coordinator's crash, cancels stayed in doubt with seven parties up](cancel-after-a-crash-stays-in-doubt.md)
+- [One memory clone gave an ID two signatures, with no split, under a narrowed ballot](clone-signs-twice-under-narrowed-ballot.md)
+- [One operator's policy and one absent party kept every new ID's cancel in doubt](one-dissenter-and-absent-party-leave-doubt.md)
+- [One party with a failed journal kept every new ID's cancel in doubt](failed-disk-keeps-all-cancels-in-doubt.md)
+- [An ID that ran out of time under narrowed ballots stays in doubt if parties then restart](lapsed-ballots-leave-doubt.md)
 - [A lookup of a call that its caller had abandoned waited about 3 s](abandoned-lookup-waits.md)
 - [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](cancel-gives-up-on-paused-seat.md)
 - [`Cancel` stopped at the first `outcome_unknown`, though another coordinator could say `never_signed`](cancel-makes-no-appeal.md)

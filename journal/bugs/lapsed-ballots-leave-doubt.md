@@ -4,11 +4,10 @@
 
 **Cause,** by reading and in the simulator; the record does not show ballots. A ballot with no time for two trips declares five seats. Once fewer than four of those live, only its own coordinator knows that it never proposed. A caller that has tried two coordinators leaves one such ballot at each, and neither can pass the other's.
 
-| A possible mend | Why it is not built |
-|---|---|
-| A coordinator that gives a ballot up tells the seats, which forget its declaration | It is a new message in the safety argument, and needs the model. It is the right one. |
-| Narrow only for distance, and never for a queue or a stall | The simulator's `jitter` and two other cases [then miss their bars](../votes.md#what-the-votes-trip-cost-callers-without-tries), and added delay passes for distance. |
+**Fix.** A seat that tells a later ballot of one that has lost seats [asks its owner](../closing-names.md#ballots-that-lapsed), and forgets it if it never proposed. If the owner has died, the name is closed once all seven parties are heard.
 
-**Test**, expected to fail: `TestAMemberDiesAfterARequestRanOutOfTimeAtTwoCoordinators` in `internal/testing/sim`.
+**Cost.** One message type, which is sent only after a failure.
 
-State: open
+**Test.** `TestAMemberDiesAfterARequestRanOutOfTimeAtTwoCoordinators` in `internal/testing/sim`. The referee had excused all such doubt. It now excuses only a ballot that proposed or whose owner has gone, and so failed 1 of 1,000 storms before the fix (seed 299). Seed 3019 then showed a second cause: a ballot whose request had found a result was never noted as left (`TestABallotThatFoundAResultHoldsUpNoOther`).
+
+State: fixed

@@ -13,7 +13,7 @@
 
 **What is left.** A worker that lost the first reply cannot get `never_signed` again while that member is in reach. Like any ID with no signature, this one gets `outcome_unknown` once every party has forgotten it.
 
-**Test.** `TestOneShareLeavesEveryCancelInDoubt` in `internal/testing/sim`.
+**Test.** `TestOneShareKeepsEveryCancelFromNeverSigned` in `internal/testing/sim`.
 
 **Since then** `never_signed` [takes every seat's word](lying-signer-denies-signature.md), so the first cancel is in doubt too.
 

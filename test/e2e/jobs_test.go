@@ -120,7 +120,7 @@ func TestJobsEndWithAnyFourPartiesUp(t *testing.T) {
 					if err == nil {
 						t.Fatalf("%s was signed after its job had ended", r.ID)
 					}
-					if errors.Is(err, client.ErrInDoubt) || errors.Is(err, client.ErrCancelled) {
+					if errors.Is(err, client.ErrInDoubt) || errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, client.ErrCancelled) {
 						return nil
 					}
 					return err

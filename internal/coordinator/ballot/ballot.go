@@ -8,21 +8,12 @@
 //     seconds.
 //   - A second process of that party is in reach, and was not asked.
 //
-// An ID is in doubt for as long as the parties that could sign it, or may have a share of it, are
-// away. In these cases it stays so with all seven in reach, until its stamp has closed everywhere or
-// its caller gives it up.
+// An ID is in doubt for as long as the parties that could sign it, or may have a share of it, are away. With all seven
+// in reach, its name is closed if the doubt would last ([Case.Hopeless]). These cases are left, and a cancel ends each.
 //
-//   - Restarts have left the stamp one to three seats. Those that ended could have signed, and what
-//     they knew was in memory only. A cancel is in doubt too.
-//   - A ballot declared few seats, and restarts have left under four of those, so the others may have chosen. The
-//     ballot's coordinator is not held up by that if it never proposed, so a retry that reaches it is signed, unless
-//     another coordinator has left such a ballot too.
-//   - Two messages have each bound some seats, or a cancel has marked some, and no lane is left. A
-//     cancel gives never_signed.
-//   - A cancel has marked the name after shares were released, and no seat has a vote. Whoever got the
-//     shares may have a signature. A cancel and a lookup are in doubt too.
-//   - Shares were released, no signature was chosen, and nobody has sent the request since. Only a lookup
-//     is in doubt.
+//   - Two messages have each bound some seats, or a cancel has marked some, and no lane is left.
+//   - The stamp has closed at some parties that did not restart, and under four seats are left.
+//   - Shares were released, no signature was chosen, and nobody has sent the request since. Only a lookup is in doubt.
 package ballot
 
 import (

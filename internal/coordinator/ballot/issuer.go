@@ -2,6 +2,7 @@ package ballot
 
 import (
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -11,7 +12,8 @@ const maxUnproposed = 1 << 16
 // Issuer hands out one incarnation's ballots, none of them twice, and lets each propose once (rule 12).
 //
 // A ballot that declares few seats holds up all later ones once fewer than t of those live, since the others' votes may have
-// chosen. Only its owner can know that it never proposed. So the issuer remembers those that are left so.
+// chosen. Only its owner can know that it never proposed. So the issuer remembers those that are left so, and
+// tells the seats that ask.
 type Issuer struct {
 	Owner     ident.Incarnation
 	Threshold int
@@ -82,8 +84,29 @@ func (is *Issuer) Leave(b *Ballot) {
 // every ballot that can have proposed, so the others' words may be ignored.
 func (is *Issuer) Prepared(b *Ballot) bool {
 	content := b.Promised
+	for p, d := range b.earlier {
+		if (b.Promised&d.Seats).Len() < is.Threshold && !is.Disregard(d.Ballot) {
+			content = content.Without(p)
+		}
+	}
+	return content.Len() >= is.Threshold
+}
+
+// Voters is the seats declared by the earlier ballots that may have chosen a signature of which this one has not heard.
+// Two votes can choose there, and one may be a memory clone's, so a canvass waits for each of them.
+func (is *Issuer) Voters(b *Ballot) (seats ident.PartySet) {
+	for _, d := range b.earlier {
+		if is.leftover(d.Ballot) == nil {
+			seats |= d.Seats
+		}
+	}
+	return seats
+}
+
+// earlier yields the declarations above the highest vote, each with a seat that told of it.
+func (b *Ballot) earlier(yield func(ident.Party, wire.Declaration) bool) {
 	if b.pasts == nil {
-		return content.Len() >= is.Threshold
+		return
 	}
 	var floor ident.Ballot
 	if v := b.Highest(); v != nil {
@@ -91,25 +114,34 @@ func (is *Issuer) Prepared(b *Ballot) bool {
 	}
 	for p := range b.Promised.All() {
 		for _, d := range b.pasts[p].Declared {
-			if d.Ballot.Compare(floor) > 0 && (b.Promised&d.Seats).Len() < is.Threshold && !is.disregard(d.Ballot) {
-				content = content.Without(p)
+			if d.Ballot.Compare(floor) > 0 && !yield(p, d) {
+				return
 			}
 		}
 	}
-	return content.Len() >= is.Threshold
 }
 
-func (is *Issuer) disregard(earlier ident.Ballot) bool {
-	l := is.unproposed[earlier.Serial]
-	if l == nil || earlier.Owner != is.Owner {
+func (is *Issuer) leftover(earlier ident.Ballot) *leftover {
+	if earlier.Owner != is.Owner {
+		return nil
+	}
+	return is.unproposed[earlier.Serial]
+}
+
+// Disregard reports whether a ballot is one of this issuer's that was left before it proposed, and then holds it never to.
+func (is *Issuer) Disregard(earlier ident.Ballot) bool {
+	l := is.leftover(earlier)
+	if l != nil {
+		l.disregarded = true
+	}
+	return l != nil
+}
+
+// Propose reports whether a ballot may propose a signature, and holds it to have done so.
+func (is *Issuer) Propose(b *Ballot, signature frost.Signature) bool {
+	if v := b.Highest(); v != nil && v.Signature != signature {
 		return false
 	}
-	l.disregarded = true
-	return true
-}
-
-// Propose reports whether a ballot may, and holds it to have done so.
-func (is *Issuer) Propose(b *Ballot) bool {
 	if b.proposed || b.left != nil && b.left.disregarded || !is.Prepared(b) {
 		return false
 	}

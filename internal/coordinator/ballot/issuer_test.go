@@ -4,8 +4,11 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
+
+var own = frost.Signature{99}
 
 func newIssuer() *Issuer { return &Issuer{Owner: ident.Incarnation{1}, Threshold: quorum} }
 
@@ -39,15 +42,25 @@ func TestWhenABallotMayPropose(t *testing.T) {
 	} {
 		is, past := newIssuer(), declared(vote(2).Ballot, "1234")
 		if c.votedIn != 0 {
-			past.Vote = vote(c.votedIn)
+			past.Vote = wire.Vote{Ballot: vote(c.votedIn).Ballot, Signature: own}
 		}
 		b := is.First(3)
-		if promise(&b, c.seats, c.tellers, past); is.Propose(&b) != c.want {
+		if promise(&b, c.seats, c.tellers, past); is.Propose(&b, own) != c.want {
 			t.Errorf("%s: not %v", c.what, c.want)
 		}
-		if is.Propose(&b) {
+		if is.Propose(&b, own) {
 			t.Errorf("%s: it proposed twice", c.what)
 		}
+	}
+}
+
+func TestABallotProposesOnlyTheHighestVotesSignature(t *testing.T) {
+	is := newIssuer()
+	b := is.First(3)
+	promise(&b, "12", "1", wire.Past{Vote: vote(2)})
+	promise(&b, "34", "3", wire.Past{Vote: vote(1)})
+	if is.Propose(&b, own) || is.Propose(&b, vote(1).Signature) || !is.Propose(&b, vote(2).Signature) {
+		t.Error("it proposed another, or not that")
 	}
 }
 
@@ -58,8 +71,8 @@ func TestOnlyAnOwnBallotThatNeverProposesIsDisregarded(t *testing.T) {
 	}{
 		"it was left":          {func(is *Issuer, b *Ballot, _ *ident.Ballot) { is.Leave(b) }, true},
 		"it is still at work":  {func(*Issuer, *Ballot, *ident.Ballot) {}, false},
-		"it proposed":          {func(is *Issuer, b *Ballot, _ *ident.Ballot) { is.Propose(b); is.Leave(b) }, false},
-		"it proposed too late": {func(is *Issuer, b *Ballot, _ *ident.Ballot) { is.Leave(b); is.Propose(b) }, false},
+		"it proposed":          {func(is *Issuer, b *Ballot, _ *ident.Ballot) { is.Propose(b, own); is.Leave(b) }, false},
+		"it proposed too late": {func(is *Issuer, b *Ballot, _ *ident.Ballot) { is.Leave(b); is.Propose(b, own) }, false},
 		"it is another's":      {func(is *Issuer, b *Ballot, told *ident.Ballot) { is.Leave(b); told.Owner[0]++ }, false},
 	} {
 		is := newIssuer()
@@ -70,10 +83,10 @@ func TestOnlyAnOwnBallotThatNeverProposesIsDisregarded(t *testing.T) {
 		c.meanwhile(is, &first, &told)
 
 		second := is.First(2)
-		if promise(&second, "4567", "4", declared(told, "1234")); is.Propose(&second) != c.want {
+		if promise(&second, "4567", "4", declared(told, "1234")); is.Propose(&second, own) != c.want {
 			t.Errorf("%s: not %v", what, c.want)
 		}
-		if c.want && is.Propose(&first) {
+		if c.want && is.Propose(&first, own) {
 			t.Errorf("%s: a ballot proposed after it was disregarded", what)
 		}
 	}

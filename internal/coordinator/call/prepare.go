@@ -16,8 +16,8 @@ import (
 // A ballot's first phase (rule 12). A lane's shares bring its four promises, and nearly always no more is needed.
 //
 // Two lanes may share only a party whose memory is cloned. Of two such ballots only one need look further, so round 0
-// does not, and that is nearly all of them. Any other canvasses the seats that are near. Four parties must be able
-// to sign alone, so a canvass has a time limit, and a host that splits the parties defeats it.
+// does not, and that is nearly all of them. Any other canvasses the seats that are near, and any that an earlier ballot
+// declared. Four parties must be able to sign alone, so a canvass has a time limit, and a host that splits the parties defeats it.
 
 // takeUp gives a request to sign its ballot.
 func (t *Table) takeUp(r *Request) {
@@ -116,9 +116,19 @@ func (t *Table) nearSeats(s *stamp.Stamp) (seats ident.PartySet) {
 	return seats
 }
 
-// canvassed reports whether the near parties have replied, or have had their time.
+// voters is the seats, however far, that may have voted in an earlier ballot that declared them, and that are worth waiting for.
+func (t *Table) voters(r *Request) ident.PartySet {
+	seats := t.ballots.Voters(&r.ballot)
+	if seats != 0 && r.Stamp != nil {
+		seats &= t.Stamps.Reachable(r.Stamp) & t.Judge.Punctual()
+	}
+	return seats
+}
+
+// canvassed reports whether the near parties and the voters have replied, or have had their time.
 func (t *Table) canvassed(q *inquiry) bool {
-	return q.waiting&q.punctual&q.near&^q.request.ballot.Promised == 0 || t.Host.Now() >= q.askedAt+timing.Straggler
+	awaited := q.waiting & q.punctual &^ q.request.ballot.Promised
+	return (awaited&q.near == 0 || t.Host.Now() >= q.askedAt+timing.Straggler) && (awaited&t.voters(q.request) == 0 || q.last)
 }
 
 // canvassEnds reports whether the inquiry may be waiting for near parties, and is to wait no more.
@@ -134,7 +144,7 @@ func (q *inquiry) prepares() bool {
 
 // signedBy moves on a request whose ballot's spend has given it a signature. The canvassed seats are those that it must have heard.
 func (t *Table) signedBy(r *Request, canvassed ident.PartySet) {
-	if r.ballot.Promised.Covers(canvassed) && r.ballot.Highest() == nil && t.propose(r) || r.answered() {
+	if r.ballot.Promised.Covers(canvassed|t.voters(r)) && t.propose(r) || r.answered() {
 		return
 	}
 	q := r.poll
@@ -183,6 +193,7 @@ func (t *Table) prepared(q *inquiry) (moved bool) {
 	if q.beside {
 		yielded := q.question.Wait > 0 && q.findings.Outbid()&^r.ballot.Promised != 0 // such a seat may know of the rival's vote
 		unasked := r.ballot.Turn.Round > 0 && !(q.among | r.ballot.Promised).Covers(t.nearSeats(r.Stamp))
+		unasked = unasked || !(q.among | r.ballot.Promised).Covers(t.voters(r))
 		if yielded || unasked || !t.propose(r) {
 			t.prepare(r)
 		}

@@ -106,7 +106,7 @@ func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
 
 // propose has a request's signature put to the vote, and reports whether its ballot allows that.
 func (t *Table) propose(r *Request) bool {
-	if !t.ballots.Propose(&r.ballot) {
+	if !t.ballots.Propose(&r.ballot, r.signature) {
 		return false
 	}
 	if r.poll, r.doubt = nil, nil; !r.answered() {
@@ -210,10 +210,7 @@ func (t *Table) sendProposals(groups []*group) {
 	}
 	trip, _ := t.slowest(to)
 	for _, g := range groups {
-		r := g.rows[0]
-		if g.told = nil; r.ballot.Turn.Seats.Len() == t.Cluster.Threshold { // whose seats store it as they vote
-			g.told = slices.DeleteFunc(slices.Clone(to), func(p ident.Peer) bool { return !r.ballot.Turn.Seats.Has(p.Party) })
-		}
+		g.told = nil
 		t.proposals = append(t.proposals, proposal{group: g, to: partiesOf(to), whole: true, until: t.Host.Now() + trip + t.holderTime()})
 	}
 }
@@ -236,6 +233,16 @@ func (t *Table) Voted(from ident.Peer, m *wire.Voted) {
 	}
 	if refused {
 		t.sweepProposals(t.Host.Now())
+	}
+}
+
+// Lapses tells a seat which of the ballots that it asks about will never propose.
+func (t *Table) Lapses(from ident.Peer, m *wire.Lapses) {
+	m.List = slices.DeleteFunc(m.List, func(l wire.Lapse) bool {
+		return !t.ballots.Disregard(ident.Ballot{Owner: t.Incarnation, Serial: l.Serial})
+	})
+	if len(m.List) > 0 {
+		t.Host.Send(from, m)
 	}
 }
 

@@ -61,9 +61,10 @@ type Request struct {
 	askedAgain bool // after replies that may have been stale
 	disputes   bool // a party has stored an invalid result for it
 
-	// To end a doubt: whether parties that refuse it are to look all the same, and which seats are to be told of its cancel.
-	presses  bool
-	unmarked ident.PartySet
+	// To end a doubt: whether parties that refuse it are to look all the same, whether seats are to close its name,
+	// and which are to be told of its cancel.
+	presses, closes bool
+	unmarked        ident.PartySet
 
 	// doubt is what the last replies allowed, if the caller is to be told that should time run out.
 	doubt *service.Refusal

@@ -26,6 +26,10 @@ const (
 	// reopenPause follows an opening that left out a party which is up.
 	reopenPause = 2 * time.Second
 
+	// A party that has been unready for unreadyFor, while t others were ready, gets no seat. It may answer
+	// no question, and to deny a signature takes every seat's word (rule 45).
+	unreadyFor = 10 * time.Second
+
 	maxStamps     = 8192
 	stampIdle     = time.Minute
 	unknownIdle   = time.Second
@@ -62,13 +66,14 @@ type Book struct {
 	list   []*Stamp
 	tidyAt time.Duration
 
-	opener   panels.Opener
-	current  *Stamp
-	openedAt time.Duration
-	tried    ident.Panel // the candidates of the last opening
-	triedAt  time.Duration
-	tooFewAt time.Duration // when fewer than t parties were last in reach
-	handed   atomic.Pointer[offer]
+	opener    panels.Opener
+	current   *Stamp
+	openedAt  time.Duration
+	tried     ident.Panel // the candidates of the last opening
+	triedAt   time.Duration
+	tooFewAt  time.Duration                       // when fewer than t parties were last in reach
+	excusedAt [ident.MaxParties + 1]time.Duration // when each party was last ready or out of reach, or fewer than t were ready
+	handed    atomic.Pointer[offer]
 }
 
 type offer struct {
@@ -172,7 +177,7 @@ func (b *Book) add(id ident.PanelID) *Stamp {
 	return s
 }
 
-// Tend opens a new stamp when the present one is old, or lacks a party that is up.
+// Tend opens a new stamp when the present one is old, lacks a party that is wanted, or has one that is not.
 func (b *Book) Tend() {
 	now := b.Host.Now()
 	if now >= b.tidyAt {
@@ -182,8 +187,9 @@ func (b *Book) Tend() {
 		})
 	}
 	candidates := ident.Panel{Kind: ident.KindStamp, Cell: b.Cell}
-	due, newcomer := b.current == nil || now-b.openedAt > renewAfter, false
-	for peer := range b.Links.Live(b.Cluster.Everyone()) {
+	wanted := b.wanted()
+	due, newcomer := b.current == nil || now-b.openedAt > renewAfter || !wanted.Covers(b.current.Parties()), false
+	for peer := range b.Links.Live(wanted) {
 		candidates.Seats = append(candidates.Seats, ident.Seat{Party: peer.Party, Incarnation: peer.Incarnation})
 		due = due || b.current.panel.Index(peer) < 0 || b.current.closed.Has(peer.Party)
 		newcomer = newcomer || b.tried.Index(peer) < 0
@@ -196,11 +202,25 @@ func (b *Book) Tend() {
 		b.tooFewAt = now
 	}
 	// Callers that have been waiting all take the first stamp, and one restart would close it if it had only t seats.
-	gathered := len(candidates.Seats) == b.Cluster.Parties || now-b.tooFewAt >= gatherFor
+	gathered := len(candidates.Seats) == wanted.Len() || now-b.tooFewAt >= gatherFor
 	if due && gathered && !b.opener.Busy() && now-b.triedAt >= pause {
 		b.tried, b.triedAt = candidates, now
 		b.opener.Open(candidates, b.Cluster.Threshold, b.opened)
 	}
+}
+
+// wanted is the parties that are to have seats in a new stamp, if they are in reach.
+func (b *Book) wanted() ident.PartySet {
+	now, ready, wanted := b.Host.Now(), b.Judge.Ready(), b.Cluster.Everyone()
+	unready := b.Judge.Alive() &^ ready &^ b.Judge.Full() // one that is full still answers
+	for p := range wanted.All() {
+		if !unready.Has(p) || ready.Len() < b.Cluster.Threshold {
+			b.excusedAt[p] = now
+		} else if now-b.excusedAt[p] > unreadyFor {
+			wanted = wanted.Without(p)
+		}
+	}
+	return wanted
 }
 
 func (b *Book) opened(panel *ident.Panel) {
@@ -215,7 +235,7 @@ func (b *Book) opened(panel *ident.Panel) {
 // narrows reports whether a panel gains no party on the present stamp, and loses one
 // that may only have been slow. Its IDs would outlast fewer crashes.
 func (b *Book) narrows(panel *ident.Panel) bool {
-	return b.Reachable(b.current).Covers(panel.Parties()) && b.current.Parties()&^b.current.closed != panel.Parties()
+	return b.Reachable(b.current).Covers(panel.Parties()) && b.current.Parties()&b.wanted()&^b.current.closed != panel.Parties()
 }
 
 // Unseated is the parties that are up and have no seat in the present stamp.
@@ -234,14 +254,14 @@ func (b *Book) seated() (reachable ident.PartySet) {
 	return reachable
 }
 
-// Hand offers the present stamp only while enough of its seats can be reached:
+// Hand offers the present stamp only while enough of its seats can be reached, and are ready or only lack room (rule 45):
 // an ID is never restamped, so one made now would be refused for long.
 func (b *Book) Hand() {
 	if b.current == nil {
 		return
 	}
 	o := offer{ident.Stamp{Cell: b.Cell, Panel: b.current.id}, b.openedAt + withdrawAt}
-	if b.seated().Len() < b.Cluster.Threshold {
+	if (b.seated() & (b.Judge.Ready() | b.Judge.Full())).Len() < b.Cluster.Threshold {
 		b.handed.Store(nil)
 	} else if old := b.handed.Load(); old == nil || *old != o {
 		b.handed.Store(&o)

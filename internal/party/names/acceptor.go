@@ -6,6 +6,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/party/check"
+	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -75,9 +76,13 @@ func (s *Stamp) fits(turn wire.Turn) bool {
 	return turn.Seats == 0 || turn.Seats.Len() >= s.Threshold && s.parties.Covers(turn.Seats)
 }
 
-// Chooses reports whether this seat's vote is all that a ballot needs.
-func (s *Stamp) Chooses(turn wire.Turn) bool {
-	return turn.Chosen(ident.PartySet(0).With(s.Self), s.parties, s.Threshold)
+// Forget drops the declaration of a ballot whose owner will never propose it.
+func (s *Stamp) Forget(name results.Name, owner ident.Incarnation, serial uint64) {
+	if e := s.entries[name]; e != nil && !e.settled {
+		before := len(e.declared)
+		e.declared = slices.DeleteFunc(e.declared, func(d wire.Declaration) bool { return d.Ballot.Owner == owner && d.Ballot.Serial == serial })
+		e.charge(int64(len(e.declared)-before) * declarationBytes)
+	}
 }
 
 // Prepare promises a question's ballot, unless a higher one has been. One that can wait yields to any other that is under way.

@@ -237,7 +237,7 @@ func (b *Batch) admit(s *Stamp, item int, lane *Lane) (first bool) {
 		}
 		return false
 	}
-	if e.digest != b.rows[item].Digest {
+	if e.digest != b.rows[item].Digest && !e.closed {
 		b.Verdicts[item] = e.show(wire.Conflict, b.rows[item].Digest, b.admittedAt).Verdict
 		return false
 	}

@@ -82,3 +82,16 @@ func (s *Stamp) Stop(payer uint16, name results.Name) {
 		s.meet(payer, &check.Row{Name: name}, new(ident.Key))
 	}
 }
+
+// CloseName closes a name that has no result (rule 14). So that no coordinator can end an ID which the others
+// could sign, it must be cancelled, or else be of the row's message, under a stamp that has lost a seat.
+func (s *Stamp) CloseName(sender uint16, row *check.Row, key *ident.Key, seatLost bool) {
+	if !s.cancelled[row.Name] && !seatLost {
+		return
+	}
+	if e, _ := s.bind(sender, row, key); e != nil && (s.cancelled[row.Name] || e.digest == row.Digest) {
+		s.mark(sender, row.Name)
+		e.closed, e.signed, e.spared, e.acceptor = true, false, false, acceptor{}
+		s.Changed(e)
+	}
+}

@@ -80,11 +80,6 @@ func (b *Batch) Heard(from ident.Peer, m *wire.Voted) *Proposal {
 	return p
 }
 
-// Solo reports whether one member's vote chooses each row, so that the others need not hear of it.
-func (b *Batch) Solo(p *Proposal, self ident.Party) bool {
-	return !slices.ContainsFunc(p.items, func(i uint16) bool { return !b.chosen(i, ident.PartySet(0).With(self)) })
-}
-
 func (b *Batch) chosen(item uint16, voters ident.PartySet) bool {
 	s := b.stamps[item]
 	return b.items[item].Turn.Chosen(voters, s.parties, s.Threshold)
@@ -94,11 +89,10 @@ func (b *Batch) published(item int) *Published {
 	return &Published{Row: b.rows[item], Subject: &b.items[item].Subject, Signature: b.signature(item, b.votes[item].sum)}
 }
 
-// Decide ends the count, once every row is chosen or every member has been heard, or at once if [Batch.Solo] keeps them
-// silent. It then returns the rows that are chosen.
+// Decide ends the count, once every row is chosen or every member has been heard. It then returns the rows that are chosen.
 func (b *Batch) Decide(p *Proposal) (chosen wire.Bits, ended bool) {
 	chosen = wire.NewBits(len(p.items))
-	awaited := p.heard != b.members && !b.Solo(p, b.stamps[p.items[0]].Self)
+	awaited := p.heard != b.members
 	for row, i := range p.items {
 		var voters ident.PartySet
 		for party := range p.heard.All() {

@@ -33,7 +33,7 @@ const (
 // takes reports whether the seat would take a result for a message. One that only met another first does,
 // since other seats may have signed this one.
 func (e *Entry) takes(digest ident.Digest) bool {
-	return digest == e.digest && (e.Request != nil || !e.wary) || !e.signed && !e.wary
+	return !e.closed && (digest == e.digest && (e.Request != nil || !e.wary) || !e.signed && !e.wary)
 }
 
 // consider says what would become of a result, and returns the name's entry, if it has one. A result that
@@ -106,7 +106,7 @@ func (e *Entry) undo(result *Published) undo {
 
 // Verified stores a signature that has been verified against the entry's Request.
 func (e *Entry) Verified(signature frost.Signature) {
-	if r := e.Request; !e.settled && e.Stamp.stage != closed {
+	if r := e.Request; !e.settled && !e.closed && e.Stamp.stage != closed {
 		row := check.Row{Name: e.name, Digest: e.digest, Request: r.Fingerprint, MessageHash: sha256.Sum256(r.Message)}
 		row.Handle = check.Handle(r.Name, e.digest)
 		e.store(&Published{Row: row, Subject: &wire.Subject{Client: r.order.Client, Key: r.Key, Path: r.Path}, Signature: signature})

@@ -48,6 +48,10 @@ type Config struct {
 	Piggyback func(ident.Peer, wire.Message)
 	// Alive reports whether a peer answers.
 	Alive func(ident.Peer) bool
+	// Replaced reports whether a party's incarnation is out of reach while another answers for the party.
+	Replaced func(ident.Peer) bool
+	// Owner is the coordinator with an incarnation, if it is linked.
+	Owner func(ident.Incarnation) (ident.Peer, bool)
 	// HeardAt is when a peer was last known to be running, or zero.
 	HeardAt func(ident.Peer) time.Duration
 	// SilentFrom is as in [names.Config].

@@ -58,7 +58,8 @@ func clerkOf(t *testing.T, self ident.Party, disk *memdisk.Disk) *clerk {
 	cluster := ident.Cluster{Threshold: 4, Parties: 7}
 	c.Book = NewBook(Config{
 		Host: c.host, Self: self, Cluster: cluster, Seats: safety.NewSeats(ident.Peer{Party: self}, cluster), Checker: checker,
-		Store: results.Open(c.host, wal.Open(c.host, disk, seal.NewBox(&seal.Key{1}, 1, 0)), seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, 1<<30, time.Hour),
+		Store:    results.Open(c.host, wal.Open(c.host, disk, seal.NewBox(&seal.Key{1}, 1, 0)), seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, 1<<30, time.Hour),
+		Replaced: func(ident.Peer) bool { return false }, Owner: func(ident.Incarnation) (ident.Peer, bool) { return ident.Peer{}, false },
 		Alive: func(ident.Peer) bool { return true }, Crowded: func() bool { return false }, Strained: func() bool { return false },
 		Piggyback:  func(_ ident.Peer, m wire.Message) { c.riders = append(c.riders, m) },
 		HeardAt:    func(ident.Peer) time.Duration { return c.host.Now() },

@@ -39,11 +39,9 @@ func TestASeatKnowsWhetherItSignedOnceAnInvalidResultIsUndone(t *testing.T) {
 		if f := c.ask(wire.Prepare, disputing); f.Verdict != wire.Promised || f.Signed != test.signed || f.Voted {
 			t.Errorf("%s: the dispute got %+v", name, f)
 		}
-		c.vote(c.narrow(10, 1), frost.Signature{2})
-		c.host.Run()
-		c.vote(c.narrow(11, 1), valid)
-		c.host.Run()
-		c.expectResult(name+", after an invalid and a valid proposal, a recall", c.ask(wire.Recall), valid)
+		c.publish(frost.Signature{2})
+		c.publish(valid)
+		c.expectResult(name+", after an invalid and a valid result, a recall", c.ask(wire.Recall), valid)
 	}
 }
 

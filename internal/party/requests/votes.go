@@ -24,11 +24,9 @@ func (b *Book) Propose(from ident.Peer, m *wire.Propose) {
 		return
 	}
 	// At once, or this party might give the signature and die before any other could know it to be chosen.
-	if !batch.Solo(p, b.Self) {
-		for i := range batch.Lane.Seats {
-			if member := batch.Lane.Peer(i); member.Party != b.Self {
-				b.Host.Send(member, word)
-			}
+	for i := range batch.Lane.Seats {
+		if member := batch.Lane.Peer(i); member.Party != b.Self {
+			b.Host.Send(member, word)
 		}
 	}
 	b.count(id, batch, p)
@@ -61,12 +59,12 @@ func (b *Book) count(id batchID, batch *names.Batch, p *names.Proposal) {
 }
 
 // vote is for one name. A seat that has stored the signature knows that it was chosen, which is as good as a vote.
-func (b *Book) vote(from ident.Peer, s *names.Stamp, turn wire.Turn, p *names.Published) (voted, chosen bool) {
+func (b *Book) vote(from ident.Peer, s *names.Stamp, turn wire.Turn, p *names.Published) (voted, stored bool) {
 	switch s.Vote(from, turn, p, b.Host.Now()) {
 	case names.Kept:
-		return true, s.Chooses(turn)
+		return true, false
 	case names.Rival:
-		stored := matches(b.Store.Recent(bare(s, p)), p)
+		stored = matches(b.Store.Recent(bare(s, p)), p)
 		return stored, stored
 	default:
 		return false, false
@@ -77,11 +75,11 @@ func (b *Book) vote(from ident.Peer, s *names.Stamp, turn wire.Turn, p *names.Pu
 func (b *Book) voteWhole(from ident.Peer, m *wire.Publish, outcomes *names.Outcomes, k *names.Keeping) {
 	word := &wire.Voted{Ticket: m.Ticket, Rows: wire.NewBits(len(m.Outcomes))}
 	outcomes.Each(b.seat, func(row int, s *names.Stamp, p *names.Published) {
-		voted, chosen := b.vote(from, s, m.Outcomes[row].Turn, p)
+		voted, stored := b.vote(from, s, m.Outcomes[row].Turn, p)
 		if voted {
 			word.Rows.Set(row)
 		}
-		if p.Allowed = p.Allowed && !m.Outcomes[row].Cancels; chosen { // a cancel's tag stores only at a signer
+		if p.Allowed = p.Allowed && !m.Outcomes[row].Cancels; stored { // a cancel's tag stores only at a signer
 			k.Keep(s, row, p)
 		}
 	})

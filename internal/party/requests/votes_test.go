@@ -125,16 +125,16 @@ func TestAMemberStoresASignatureOnlyOnceItIsChosen(t *testing.T) {
 		"seven seats":              {[]ident.Party{1, 2, 3, 4, 5, 6, 7}, 0, []ident.Party{2, 2, 5, 3, 4}},
 		"six":                      {[]ident.Party{1, 2, 3, 4, 5, 6}, 0, []ident.Party{4, 2}},
 		"five":                     {[]ident.Party{1, 2, 3, 4, 5}, 0, []ident.Party{5, 3}},
-		"four":                     {[]ident.Party{1, 2, 3, 4}, 0, nil},
-		"its lane is declared":     {[]ident.Party{1, 2, 3, 4, 5, 6, 7}, 0b11110, nil},
-		"other seats are declared": {[]ident.Party{1, 2, 3, 4, 5, 6, 7}, 0b11110000, []ident.Party{2, 3, 4}},
+		"four":                     {[]ident.Party{1, 2, 3, 4}, 0, []ident.Party{3}},
+		"its lane is declared":     {[]ident.Party{1, 2, 3, 4, 5, 6, 7}, 0b11110, []ident.Party{5, 2}},
+		"other seats are declared": {[]ident.Party{1, 2, 3, 4, 5, 6, 7}, 0b1111100, []ident.Party{2, 3}},
 	} {
 		c := newClerk(t)
 		c.stamp = c.stampOf(1, test.stamp...)
 		it := c.bid(0, 1)
 		it.Turn.Seats = test.declared
 		s, m := c.proposed(it)
-		if told := len(sent[*wire.Voted](c)); told != min(3, 3*len(test.votes)) {
+		if told := len(sent[*wire.Voted](c)); told != 3 {
 			t.Errorf("%s: it told %d members of its vote", name, told)
 		}
 		for _, party := range test.votes {
@@ -201,8 +201,7 @@ func TestVotesMayComeBeforeTheirProposalAndRowsAreChosenApart(t *testing.T) {
 	}
 }
 
-// Members whose own vote chooses a row tell one another nothing, so there is no word to wait for.
-func TestAnOutbidRowHoldsUpNoOtherWhereOneVoteChooses(t *testing.T) {
+func TestAnOutbidRowHoldsUpNoOtherOnceTheMembersHaveVoted(t *testing.T) {
 	c := newClerk(t)
 	items := c.batch(2)
 	for i := range items {
@@ -213,7 +212,11 @@ func TestAnOutbidRowHoldsUpNoOtherWhereOneVoteChooses(t *testing.T) {
 	outbid := items[1]
 	outbid.Turn.Round = 2
 	c.prepare(outbid)
-	c.Propose(first, s.proposal(0, 1))
+	m := s.proposal(0, 1)
+	c.Propose(first, m)
+	for _, p := range []ident.Party{2, 3, 4} {
+		c.Voted(ident.Peer{Party: p}, &wire.Voted{Ticket: m.Ticket, Spend: m.Spend, Rows: wire.Bits{1}})
+	}
 	if c.host.Run(); !slices.Equal(c.acknowledged(), []int{0}) {
 		t.Error("it did not acknowledge just the row that it voted for")
 	}
@@ -240,16 +243,16 @@ func TestAMemberVotesOnceForEachShareThatItReleased(t *testing.T) {
 	}
 }
 
-func TestASeatStoresAWholeProposalOnlyIfItsOwnVoteChoosesThat(t *testing.T) {
-	for declared, want := range map[ident.PartySet]bool{0: false, 0b11110: true, 0b11110000: false} {
+func TestASeatStoresNoWholeProposal(t *testing.T) {
+	for _, declared := range []ident.PartySet{0, 0b11110, 0b11110000} {
 		c := newClerk(t)
 		it := c.bid(2, 1)
 		it.Turn.Seats = declared
 		if !c.vote(it, valid) {
 			t.Errorf("it does not vote with %v declared", declared)
 		}
-		if c.host.Run(); len(sent[*wire.Synced](c)) == 1 != want || c.stored() != want {
-			t.Errorf("with %v declared, want it stored and acknowledged: %t", declared, want)
+		if c.host.Run(); len(sent[*wire.Synced](c)) != 0 || c.stored() {
+			t.Errorf("with %v declared, it is stored or acknowledged", declared)
 		}
 	}
 }
@@ -358,8 +361,8 @@ func TestACancelledSeatPromisesAndVotes(t *testing.T) {
 		if f := c.ask(wire.Cancel, about(c.bid(1, 1))); f.Verdict != wire.Cancelled || f.Past != nil || f.Round != 2 {
 			t.Errorf("one with a lower ballot got %+v", f)
 		}
-		if !c.vote(c.narrow(3, 1), valid, underCancelsTag) || c.stored() != signer {
-			t.Errorf("want a vote under a cancel's tag, which is stored only at a signer (%t)", signer)
+		if !c.vote(c.narrow(3, 1), valid, underCancelsTag) {
+			t.Error("want a vote under a cancel's tag")
 		}
 	}
 }

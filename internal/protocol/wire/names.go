@@ -69,6 +69,8 @@ type Question struct {
 	Spare bool
 	// Presses asks a party whose policies refuse the request to say all the same, if it has nothing of the ID.
 	Presses bool
+	// Closes asks the seat to close the name, as if its stamp had closed, since it can be neither signed nor shown to be unsigned (rule 14).
+	Closes bool
 	// Orders asks a Lookup's party which of these results a client asked for under the ID.
 	Orders []Ordered
 }
@@ -114,6 +116,7 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		c.Bool(&q.Whole)
 		c.Bool(&q.Spare)
 		c.Bool(&q.Presses)
+		c.Bool(&q.Closes)
 		codec.List(c, &q.Orders, ident.MaxParties, (*Ordered).fields)
 		codec.List(c, &q.PassTo, ident.MaxParties, func(to *Recipient, c *codec.Codec) {
 			codec.Uint(c, &to.Party)
@@ -167,6 +170,8 @@ type Finding struct {
 	Provisional bool
 	// Copying, with Closed, says that the party has yet to copy what some peer has (rule 30), so it may have had a result.
 	Copying bool
+	// NameOnly, with Closed, says that the seat is open for other names.
+	NameOnly bool
 	// Flying says that the seat has admitted a spend, and may yet release a share for it.
 	Flying bool
 	// Signed says that the seat has released a share, and Voted that it has a vote.
@@ -227,6 +232,7 @@ func (f *Finding) fields(c *codec.Codec) {
 	c.Bool(&f.Unsigned)
 	c.Bool(&f.Provisional)
 	c.Bool(&f.Copying)
+	c.Bool(&f.NameOnly)
 	codec.Uint(c, &f.Attests)
 	ordered := f.Order != nil
 	if c.Bool(&ordered); ordered && c.Reading() {
@@ -278,7 +284,7 @@ type Publish struct {
 	Ticket   Ticket
 	Reply    Reply
 	Outcomes []Outcome
-	// Proposed says that the outcomes have yet to be chosen. The seat answers with [Voted], and stores only what it knows to be.
+	// Proposed says that the outcomes have yet to be chosen. The seat answers with [Voted], and acknowledges those that it has stored before.
 	Proposed bool
 }
 

@@ -41,9 +41,11 @@ func (t Turn) Declared(stamp ident.PartySet) ident.PartySet {
 	return t.Seats
 }
 
-// Chosen reports whether so many have voted that every t of the declared seats include one.
+// Chosen reports whether so many have voted that every t of the declared seats include one. One vote is never
+// enough, since it may be a memory clone's, whose twin would deny it.
 func (t Turn) Chosen(voters, stamp ident.PartySet, threshold int) bool {
-	return (t.Declared(stamp) &^ voters).Len() < threshold
+	declared := t.Declared(stamp)
+	return (declared&^voters).Len() < threshold && (declared&voters).Len() > 1
 }
 
 // Fields codes the turn.

@@ -338,7 +338,7 @@ func TestALookupOfAnIDInDoubtSaysSo(t *testing.T) {
 		w.restart(member)
 		w.run(3 * time.Second)
 		w.mustDoubt(c2, lookupOf(r), 0)
-		w.mustDoubt(c2, r, 0)
+		w.mustRefuseEveryCall(c2, r, service.OutcomeUnknown)
 	})
 }
 

@@ -65,8 +65,8 @@ func TestACancelHasThreeOutcomes(t *testing.T) {
 		w.halt(c1, doubtful)
 		w.kill(c1)
 		w.run(time.Second)
-		w.mustDoubt(c2, cancelOf(doubtful), 0)
-		w.mustDoubt(c2, doubtful, 0)
+		w.mustRefuse(c2, cancelOf(doubtful), service.OutcomeUnknown)
+		w.mustRefuseEveryCall(c2, doubtful, service.OutcomeUnknown)
 
 		w.heal(w.cluster.Everyone())
 		w.mustRefuse(c2, cancelOf(w.closedID(c2)), service.OutcomeUnknown)
@@ -83,7 +83,7 @@ func TestADeadAttemptIsNotNeverSigned(t *testing.T) {
 		w.run(time.Second)
 		w.stallOneMember(c1, r)
 		w.run(time.Second)
-		w.mustDoubt(c2, cancelOf(r), 0)
+		w.mustRefuse(c2, cancelOf(r), service.OutcomeUnknown)
 	})
 }
 
@@ -98,8 +98,8 @@ func TestSeatsThatHaveClosedDoNotCountAsNeverSigned(t *testing.T) {
 			w.restart(reply.from)
 		}
 		w.settle()
-		w.mustDoubt(c2, cancelOf(r), 0)
 		w.mustDoubt(c2, lookupOf(r), 0)
+		w.mustRefuse(c2, cancelOf(r), service.OutcomeUnknown)
 	})
 }
 

@@ -92,7 +92,7 @@ func TestRepeatsOfASoleCopySendNoMoreAtOnceThanLookupsFetch(t *testing.T) {
 
 // One member has released its share, and is away for the first cancel. The second hears it before the others.
 // One liar among the four cancelled seats would look the same, so that share cannot be ignored.
-func TestOneShareLeavesEveryCancelInDoubt(t *testing.T) {
+func TestOneShareKeepsEveryCancelFromNeverSigned(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		r, spends := w.fresh(c1), tap[*wire.Spend](w)
 		w.filter = func(pc parcel) bool { return !isReceiptOf(pc, c1, *spends) || pc.to.owner.peer == (*spends)[0].to }
@@ -106,8 +106,8 @@ func TestOneShareLeavesEveryCancelInDoubt(t *testing.T) {
 		w.mustDoubt(c2, cancelOf(r), set(member))
 		w.cuts = nil
 		w.run(3 * time.Second)
-		w.after(5*ms, w.hold(func(pc parcel) bool { return pc.kind == wire.TypeFindings && pc.from().peer.Party != member }))
-		w.mustDoubt(c2, cancelOf(r), 0)
 		w.mustDoubt(c2, matchOf(r), 0)
+		w.after(5*ms, w.hold(func(pc parcel) bool { return pc.kind == wire.TypeFindings && pc.from().peer.Party != member }))
+		w.mustRefuse(c2, cancelOf(r), service.OutcomeUnknown)
 	})
 }

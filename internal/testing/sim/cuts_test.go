@@ -235,6 +235,6 @@ func TestAMessageThatWasSignedNeverConflicts(t *testing.T) {
 			w.restart(s.from)
 		}
 		w.settle()
-		w.mustDoubt(c1, r, 0)
+		w.mustRefuse(c1, r, service.OutcomeUnknown)
 	})
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -29,6 +30,19 @@ func TestOperatorsThatRefuseAClientEndNoFinalAnswer(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnOperatorThatRefusesAClientEndsNoFinalAnswerWhileAPartyWithoutASeatIsAway(t *testing.T) {
+	revocations(t, func(w *world, edit func(*policy.Rules)) {
+		c1, _ := w.open()
+		w.mustCarry(1, c1)
+		w.revoke(edit, set(2))
+		w.kill(w.first(1))
+		w.run(30 * time.Second)
+		r := w.fresh(c1)
+		w.mustRefuse(c1, matchOf(r), service.NotFound)
+		w.mustRefuse(c1, cancelOf(r), service.NeverSigned)
+	})
 }
 
 func TestAPartyThatRefusesAClientNeitherShowsNorDeniesItsSignature(t *testing.T) {

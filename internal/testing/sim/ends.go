@@ -124,6 +124,9 @@ func (w *world) calm() (calm referee.Calm) {
 			calm.Aged = calm.Aged.With(p.peer.Party)
 		}
 	}
+	for _, c := range w.coordinators() {
+		calm.Coordinators = append(calm.Coordinators, c.peer)
+	}
 	return calm
 }
 

@@ -47,7 +47,7 @@ func TestARefusedRequestEndsClearlyAfterRestarts(t *testing.T) {
 							w.run(4 * time.Second)
 						}
 						w.mustRefuse(asked, cancelOf(toCancel), service.NeverSigned)
-					case c.restarted == c.seats:
+					case c.restarted == c.seats || down == 0:
 						w.mustRefuse(asked, toSign, service.OutcomeUnknown)
 						w.mustRefuse(asked, cancelOf(toCancel), service.OutcomeUnknown)
 					default:

@@ -185,6 +185,8 @@ func (p *process) Log() *slog.Logger { return p.log }
 func (p *process) Send(to ident.Peer, m wire.Message) {
 	if p.judged() {
 		p.w.referee.Sent(p.name(), to, m)
+	} else if !p.peer.IsParty() {
+		p.w.referee.Proposing(p.peer, to, m)
 	}
 	if !p.replaying {
 		p.w.send(p, to, m)

@@ -70,6 +70,40 @@ func TestAStampIsRenewedWithoutPartiesThatGiveNoSeat(t *testing.T) {
 	})
 }
 
+// Party 7 beats and gives seats, but cannot reach its peers, and so answers no question.
+func TestAPartyThatStaysUnreadyGetsNoSeatUntilItIsReady(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.sever(w.restart(w.first(7)), 1, 2, 3, 4, 5, 6)
+		w.run(5 * time.Second)
+		w.mustDoubt(c1, cancelOf(w.fresh(c1)), set(7))
+		w.run(6 * time.Second)
+		r := w.fresh(c1)
+		w.mustRefuse(c1, lookupOf(r), service.NotFound)
+		w.mustRefuse(c1, cancelOf(r), service.NeverSigned)
+		w.run(10 * time.Second)
+		w.require(w.fresh(c1).id.Stamp == r.id.Stamp, "it keeps opening stamps")
+		w.cuts = nil
+		w.run(4 * time.Second)
+		w.require(c1.coordinator.Local().Unseated == nil, "the party is still left out")
+	})
+}
+
+// Parties 1 to 4 beat and give seats, as those of a successor do that has no keys.
+func TestNoStampIsGivenWhileFewerThanFourPartiesAreReady(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		for p := range set(1, 2, 3, 4).All() {
+			w.sever(w.restart(w.first(p)), 1, 2, 3, 4, 5, 6, 7)
+		}
+		w.run(15 * time.Second)
+		_, given := c1.coordinator.Stamp()
+		w.require(!given && c1.coordinator.Local().Unseated == nil, "a stamp is given, or leaves out parties")
+		w.cuts = nil
+		w.require(w.insistOn(c1, w.fresh(c1)).signed(), "its first stamp does not sign")
+	})
+}
+
 // Three parties are far away, so their links come up last.
 func TestACoordinatorsFirstStampSeatsEveryParty(t *testing.T) {
 	scenario(t, func(w *world) {

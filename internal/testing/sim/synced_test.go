@@ -182,7 +182,7 @@ func TestALookupHasASoleCopyCopiedUnderAnOpenStamp(t *testing.T) {
 	})
 }
 
-// The stamp has four seats, and three of them pause between their shares and the publication.
+// The stamp has four seats, and three of them pause before they store the signature, one after its vote.
 func TestPausedSignersDoNotLeaveOneCopy(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		w.stallCopying()
@@ -191,10 +191,15 @@ func TestPausedSignersDoNotLeaveOneCopy(t *testing.T) {
 		w.heal(w.cluster.Everyone())
 		w.settle()
 		w.when(wire.TypePropose, func(*process, ident.Peer) {
-			for p := range set(2, 3, 4).All() {
-				w.first(p).pause()
-			}
+			w.first(3).pause()
+			w.first(4).pause()
 		})
+		w.filter = func(pc parcel) bool {
+			if pc.kind == wire.TypeVoted && pc.from().peer.Party == 2 {
+				w.first(2).pause()
+			}
+			return pc.kind != wire.TypeVoted || pc.to.owner.peer.Party != 2
+		}
 		w.eaten = 1 << wire.TypeCopy
 		w.mustPutOff(c1, r)
 		w.mustPutOff(c1, r)

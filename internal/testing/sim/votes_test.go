@@ -122,28 +122,28 @@ func TestAPreEmptedCoordinatorAwaitsTheResult(t *testing.T) {
 	})
 }
 
-// The lane's vote is stored by one member alone, which is then away. The other three deny that they have voted.
+// The lane's vote is stored by two members alone, which are then away. The other two deny that they have voted.
 func TestNoBallotPassesOneThatDeclaredASeatWhichIsAway(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		w.stallCopying()
 		r := w.fresh(c1)
 		w.awayFor(set(5, 6, 7), func() {
-			w.filter = func(pc parcel) bool {
-				return pc.kind != wire.TypePublish && !informs(pc) && (pc.kind != wire.TypePropose || pc.to.owner.peer.Party == 1)
-			}
+			w.filter = storedByTwo
 			w.shortly(wire.TypePropose, func() { w.kill(c1) })
 			w.submit(c1, r)
 			w.run(50 * ms)
 		})
 		w.first(1).pause()
+		w.first(2).pause()
 		w.filter = nil
 		w.settle()
 		for _, sending := range []uint32{0, 2, 3} {
 			again := w.resend(c2, r, sending)
 			w.await(again)
-			w.require(again.inDoubt() && again.Refusal.Unheard == set(1), "it got %v", again.Refusal)
+			w.require(again.inDoubt() && again.Refusal.Unheard == set(1, 2), "it got %v", again.Refusal)
 		}
 		w.first(1).resume()
+		w.first(2).resume()
 		w.settle()
 		w.mustSign(c2, r)
 		w.reached(Narrowed, DeclarationMet)

@@ -35,36 +35,54 @@ func (r *Referee) noteRows(from ident.Peer, to capture.Process, message wire.Mes
 	case *wire.Inquiry:
 		for i := range m.Questions {
 			rows = append(rows, r.rowOf(&m.Questions[i].Subject, m.Questions[i].Turn))
+			rows[i].closing = rows[i].closing || m.Questions[i].Closes
 		}
 		r.inquiries[spendKey{to, from, m.Ticket}] = rows
 		return
 	case *wire.Propose:
-		for i, w := range r.batches[spendKey{to, from, m.Spend}] {
-			if !m.Items.Has(i) || len(rows) == len(m.Sums) {
-				continue
-			}
-			if w.sum = m.Sums[len(rows)]; w.history != nil {
-				w.propose(from, to.Party)
-			}
-			rows = append(rows, w)
-		}
-		r.publications[spendKey{to, from, m.Ticket}] = rows
+		rows = r.notePublication(from, to, m, m.Ticket)
 	case *wire.Publish:
-		for i := range m.Outcomes {
-			o := &m.Outcomes[i]
-			w := r.rowOf(&o.Subject, o.Turn)
-			if w.sum = sumOf(&o.Signature); m.Proposed {
-				w.propose(from, to.Party)
-			}
-			rows = append(rows, w)
-		}
-		r.publications[spendKey{to, from, m.Ticket}] = rows
+		rows = r.notePublication(from, to, m, m.Ticket)
 	case *wire.Spend:
 		for i := range m.Items {
 			rows = append(rows, r.rowOf(&m.Items[i].Subject, m.Items[i].Turn))
 		}
 	}
 	r.spoil(from, rows)
+}
+
+func (r *Referee) notePublication(from ident.Peer, to capture.Process, m wire.Message, ticket wire.Ticket) []row {
+	rows, proposed := r.published(from, to, m)
+	for _, w := range rows {
+		if proposed && w.history != nil {
+			w.propose(from, ident.PartySet(0).With(to.Party))
+		}
+	}
+	r.publications[spendKey{to, from, ticket}] = rows
+	return rows
+}
+
+// published is the signatures that a message brings, and whether they are to be voted on.
+func (r *Referee) published(from ident.Peer, to capture.Process, message wire.Message) (rows []row, proposed bool) {
+	switch m := message.(type) {
+	case *wire.Propose:
+		for i, w := range r.batches[spendKey{to, from, m.Spend}] {
+			if m.Items.Has(i) && len(rows) < len(m.Sums) {
+				w.sum = m.Sums[len(rows)]
+				rows = append(rows, w)
+			}
+		}
+		return rows, true
+	case *wire.Publish:
+		for i := range m.Outcomes {
+			o := &m.Outcomes[i]
+			w := r.rowOf(&o.Subject, o.Turn)
+			w.sum = sumOf(&o.Signature)
+			rows = append(rows, w)
+		}
+		return rows, m.Proposed
+	}
+	return nil, false
 }
 
 func (r *Referee) spoil(from ident.Peer, rows []row) {
@@ -94,15 +112,15 @@ func (r *Referee) noteWord(from capture.Process, to ident.Peer, message wire.Mes
 		rows := r.inquiries[spendKey{from, to, m.Ticket}]
 		for _, f := range m.Findings {
 			if int(f.Index) < len(rows) {
-				r.noteFinding(from.Peer, rows[f.Index], &f)
+				r.noteFinding(from.Peer, to, rows[f.Index], &f)
 			}
 		}
 	}
 }
 
-func (r *Referee) noteFinding(from ident.Peer, w row, f *wire.Finding) {
+func (r *Referee) noteFinding(from, asker ident.Peer, w row, f *wire.Finding) {
 	if f.Past != nil {
-		w.promise()
+		w.promise(asker)
 	}
 	if f.Result != nil {
 		r.store(from.Party, w, sumOf(&f.Result.Signature))

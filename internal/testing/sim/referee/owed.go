@@ -36,6 +36,8 @@ func (s *seating) noteJoined(from capture.Process, to ident.Peer, m *wire.Joined
 type Calm struct {
 	// Up has one process for each party that runs.
 	Up []ident.Peer
+	// Coordinators is those that run.
+	Coordinators []ident.Peer
 	// Aged is the parties that may have closed stamps by their age.
 	Aged ident.PartySet
 }
@@ -67,11 +69,12 @@ func (r *Referee) Owed(call *service.Call, calm Calm) Debt {
 	switch {
 	case call.Op != service.Lookup && own && r.whole(h.holders)&up != 0:
 		return Signature
-	case call.Op == service.Sign && enough && len(h.requests) == 1 && !h.cancelled && !h.lostDeclaredSeats(open, r.cluster.Threshold):
+	case call.Op == service.Sign && enough && len(h.requests) == 1 && !h.cancelled && !h.lostDeclaredSeats(open, r.cluster.Threshold, calm.Coordinators):
 		return Signature
 	case call.Op != service.Sign && enough && heard && len(h.signers) == 0:
 		return FinalAnswer
-	case seats == 0 && up == r.cluster.Everyone():
+	case up != r.cluster.Everyone():
+	case seats == 0, call.Op == service.Cancel, call.Op == service.Sign && len(h.requests) == 1 && !h.cancelled && calm.Aged == 0:
 		return FinalAnswer
 	}
 	return Doubt

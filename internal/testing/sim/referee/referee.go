@@ -216,7 +216,7 @@ func (r *Referee) released(from capture.Process, to ident.Peer, spend *wire.Spen
 		}
 		*h.shared = req
 		rows[i] = r.rowOf(&it.Subject, it.Turn)
-		rows[i].promise()
+		rows[i].promise(to)
 		r.share(h, release{from.Peer, r.Now(), attempt{to, m.Ticket}}, it.Name)
 	}
 }

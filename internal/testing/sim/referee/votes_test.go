@@ -29,9 +29,10 @@ func TestOnlyOneChosenSignatureIsStored(t *testing.T) {
 		"one of three votes":         {[]step{{1, whole, 1, true}}, referee.ErrUnchosen},
 		"under two ballots":          {[]step{{1, whole, 1, false}, {2, other, 1, true}}, referee.ErrUnchosen},
 		"for two signatures":         {[]step{{1, whole, 1, false}, {2, whole, 2, true}}, referee.ErrUnchosen},
-		"one of two declared votes":  {[]step{{1, narrow, 1, true}}, nil},
-		"a seat that is not counted": {[]step{{3, narrow, 1, true}}, referee.ErrUnchosen},
-		"two are chosen":             {[]step{{1, narrow, 1, true}, {2, narrow, 2, true}}, referee.ErrTwoSignatures},
+		"one of two declared votes":  {[]step{{1, narrow, 1, true}}, referee.ErrUnchosen},
+		"both vote":                  {[]step{{1, narrow, 1, false}, {2, narrow, 1, true}}, nil},
+		"a seat that is not counted": {[]step{{1, narrow, 1, false}, {3, narrow, 1, true}}, referee.ErrUnchosen},
+		"two are chosen":             {[]step{{1, narrow, 1, false}, {2, narrow, 1, true}, {2, other, 2, false}, {3, other, 2, true}}, referee.ErrTwoSignatures},
 	} {
 		r := referee.New(ident.Cluster{Threshold: 2, Parties: 3}, capture.Config{Binding: frost.FROST3})
 		r.Deliver(asker, party, &wire.Join{Panel: stamp}, func() {})

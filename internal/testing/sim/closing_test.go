@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Each scenario here is about a name that is closed, since its doubt would last as long as its stamp (rule 14).
+
+func TestEveryIDOfACrashedCoordinatorEndsWithinTwoSeconds(t *testing.T) {
+	left := map[string]func(*world, *process, request){
+		"with one member stalled": func(w *world, via *process, r request) { w.stallOneMember(via, r) },
+		"with its lane declared, of which one restarts": func(w *world, via *process, r request) {
+			w.awayFor(set(5, 6, 7), func() { w.halt(via, r) })
+			w.restart(w.first(1))
+			w.settle()
+		},
+	}
+	for name, stage := range stages {
+		left[name] = stage
+	}
+	for name, stage := range left {
+		for _, op := range []service.Op{service.Sign, service.Cancel} {
+			t.Run(fmt.Sprint(name, ", op ", op), func(t *testing.T) {
+				warm(t, func(w *world, c1, c2 *process) {
+					r := w.fresh(c1)
+					stage(w, c1, r)
+					w.kill(c1)
+					w.filter, r.op = nil, op
+					w.finalAnswers([]request{r}, 2*time.Second)
+					w.mustSign(c2, w.fresh(c2))
+				})
+			})
+		}
+	}
+}
+
+// The paused coordinator has all four shares, and the members' votes may be on their way.
+func TestANameThatWasClosedTakesNoLateSignature(t *testing.T) {
+	for name, late := range map[string]wire.Type{"shares": wire.TypeShares, "a proposal": wire.TypePropose} {
+		t.Run(name, func(t *testing.T) {
+			warm(t, func(w *world, c1, c2 *process) {
+				r, other := w.fresh(c1), w.fresh(c1)
+				release := w.hold(func(pc parcel) bool { return pc.kind == late })
+				w.shortly(late, c1.pause)
+				first := w.submit(c1, r)[0]
+				w.run(1200 * ms)
+				w.mustRefuse(c2, cancelOf(r), service.OutcomeUnknown)
+				release()
+				c1.resume()
+				w.await(first)
+				w.settle()
+				w.mustRefuseEveryCall(c1, r, service.OutcomeUnknown)
+				w.mustRefuse(c1, changed(r), service.OutcomeUnknown)
+				w.mustSign(c1, other)
+				other.id.Name += "/2"
+				w.mustSign(c2, other)
+			})
+		})
+	}
+}
+
+func TestNoNameIsClosedWhileAPartyIsUnheard(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r, member := w.inDoubt(c1)
+		w.restart(w.first(7))
+		member.pause()
+		w.settle()
+		w.mustDoubt(c2, r, set(member.peer.Party))
+		member.resume()
+		w.settle()
+		w.mustSign(c2, r)
+	})
+}
