@@ -66,13 +66,13 @@ func TestACloneOnEachSideOfASplitGivesOneSignature(t *testing.T) {
 	known.Bug(t, "clone-and-split-sign-twice", twoSignatures(t))
 }
 
-// stretch clones some parties, and gives each coordinator one copy of each, and the first one the first parties. The sides
+// stretch clones some parties, and gives each coordinator a lane of its own with one copy of each. The sides
 // are a round trip apart, and only the copies are cut off from the far one.
-func (w *world) stretch(cloned, first ident.PartySet, trip time.Duration) (c1, c2 *process) {
+func (w *world) stretch(cloned ident.PartySet, trip time.Duration) (c1, c2 *process) {
 	w.attackers.cloneable = cloned
 	c1, c2 = w.open()
 	w.mustCarry(1, c1, c2)
-	w.divide(first)
+	w.divide(set(1, 2, 3, 4))
 	for p := range cloned.All() {
 		w.cloneMemory(w.first(p)).side = 2
 	}
@@ -114,7 +114,7 @@ func TestACloneGivesOneSignatureWhileTheOthersAreConnected(t *testing.T) {
 		for _, trip := range []time.Duration{40 * ms, 90 * ms} {
 			t.Run(fmt.Sprint(cloned, trip), func(t *testing.T) {
 				scenario(t, func(w *world) {
-					c1, c2 := w.stretch(cloned, set(1, 2, 3, 4), trip)
+					c1, c2 := w.stretch(cloned, trip)
 					sending := func(moved bool) uint32 { return map[bool]uint32{true: 2}[moved] }
 					for kinds := range 4 {
 						for _, lead := range []time.Duration{-trip, -trip / 4, 0, trip / 4, trip} {
@@ -130,11 +130,31 @@ func TestACloneGivesOneSignatureWhileTheOthersAreConnected(t *testing.T) {
 	}
 }
 
+// twinFor gives the second coordinator a clone of party 1, and the first the original. The parties hear both.
+func (w *world) twinFor(c1, c2 *process) (original *process) {
+	original = w.first(1)
+	clone := w.cloneMemory(original)
+	w.cuts = append(w.cuts, cut{c1, clone}, cut{clone, c1}, cut{c2, original}, cut{original, c2})
+	return original
+}
+
 // The first coordinator's lane is far, so it declares five seats, and the votes of party 2 and a clone choose.
 // The second is near four of those five, and too far from party 2 for the usual canvass.
 func TestACloneGivesOneSignatureUnderABallotThatWasNarrowedForTime(t *testing.T) {
 	scenario(t, func(w *world) {
-		c1, c2 := w.stretch(set(1), set(1, 2), 150*ms)
+		w.attackers.cloneable = set(1)
+		c1, c2 := w.open()
+		w.mustCarry(1, c1, c2)
+		original := w.twinFor(c1, c2)
+		near := func(p *process) bool { return p == c1 || p == original || p.peer.Party == 2 }
+		w.filter = func(pc parcel) bool {
+			if near(pc.from()) == near(pc.to.owner) {
+				return true
+			}
+			w.after(75*ms, pc.deliver)
+			return false
+		}
+		w.run(5 * time.Second)
 		for lead := 60 * ms; lead < 260*ms; lead += 20 * ms {
 			r := w.fresh(c1)
 			w.submit(c1, r)
@@ -152,9 +172,7 @@ func TestAClonesVoteAloneChoosesNothing(t *testing.T) {
 		c1, c2 := w.open()
 		w.lastFour()
 		w.mustCarry(1, c1, c2)
-		original := w.first(1)
-		clone := w.cloneMemory(original)
-		w.cuts = append(w.cuts, cut{c1, clone}, cut{clone, c1}, cut{c2, original}, cut{original, c2})
+		original := w.twinFor(c1, c2)
 		w.settle()
 		r := w.fresh(c1)
 		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypePropose && pc.from() == c1 && pc.to.owner != original })
@@ -176,7 +194,7 @@ func TestACloneHidesNoVote(t *testing.T) {
 		for _, wait := range []time.Duration{0, 1200 * ms} {
 			t.Run(fmt.Sprint(name, wait), func(t *testing.T) {
 				scenario(t, func(w *world) {
-					c1, c2 := w.stretch(set(1), set(1, 2, 3, 4), 40*ms)
+					c1, c2 := w.stretch(set(1), 40*ms)
 					r := w.fresh(c1)
 					w.loseResults()
 					w.mustSign(c1, r)

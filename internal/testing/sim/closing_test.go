@@ -44,7 +44,7 @@ func TestANameThatWasClosedTakesNoLateSignature(t *testing.T) {
 	for name, late := range map[string]wire.Type{"shares": wire.TypeShares, "a proposal": wire.TypePropose} {
 		t.Run(name, func(t *testing.T) {
 			warm(t, func(w *world, c1, c2 *process) {
-				r, other := w.fresh(c1), w.fresh(c1)
+				r := w.fresh(c1)
 				release := w.hold(func(pc parcel) bool { return pc.kind == late })
 				w.shortly(late, c1.pause)
 				first := w.submit(c1, r)[0]
@@ -56,9 +56,10 @@ func TestANameThatWasClosedTakesNoLateSignature(t *testing.T) {
 				w.settle()
 				w.mustRefuseEveryCall(c1, r, service.OutcomeUnknown)
 				w.mustRefuse(c1, changed(r), service.OutcomeUnknown)
+				w.run(3 * time.Second)
+				other := w.fresh(c1)
+				w.require(other.id.Stamp == r.id.Stamp, "the whole stamp passes for closed")
 				w.mustSign(c1, other)
-				other.id.Name += "/2"
-				w.mustSign(c2, other)
 			})
 		})
 	}
@@ -70,7 +71,9 @@ func TestNoNameIsClosedWhileAPartyIsUnheard(t *testing.T) {
 		w.restart(w.first(7))
 		member.pause()
 		w.settle()
-		w.mustDoubt(c2, r, set(member.peer.Party))
+		for range 3 {
+			w.mustDoubt(c2, r, set(member.peer.Party))
+		}
 		member.resume()
 		w.settle()
 		w.mustSign(c2, r)
