@@ -79,7 +79,7 @@ func (b *Book) voteWhole(from ident.Peer, m *wire.Publish, outcomes *names.Outco
 		if voted {
 			word.Rows.Set(row)
 		}
-		if p.Allowed = p.Allowed && !m.Outcomes[row].Cancels; stored { // a cancel's tag stores only at a signer
+		if stored {
 			k.Keep(s, row, p)
 		}
 	})

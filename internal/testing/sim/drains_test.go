@@ -20,6 +20,7 @@ func TestADrainWaitsForTheRetryOfAnUnfinishedRequest(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		r, member := w.lapsed(c1)
+		w.kill(c1)
 		drained := w.drain(member)
 		if w.runUntil(5*time.Second, drained) {
 			w.kill(member)
