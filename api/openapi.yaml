@@ -668,7 +668,7 @@ components:
           description: The key's label, for the bearer of a gateway's token.
           type: string
         mark:
-          description: The target's latest mark, as Freeze or GetFreezes gave it. A thaw needs it. A freeze that has it gets id_conflict if a later freeze has been thawed. With tags, a freeze gives its new mark instead.
+          description: The target's latest mark, as Freeze or GetFreezes gave it. A thaw needs it. A bearer's freeze that has it without next_mark is invalid. With tags, a freeze gives its new mark here.
           format: byte
           type: string
         next_mark:
@@ -939,6 +939,13 @@ components:
           items:
             $ref: '#/components/schemas/SigningKey'
           type: array
+        mark:
+          format: byte
+          type: string
+        store:
+          description: 'For the Go SDK''s sqlstore: the 32 bytes that name its table, and a mark for the parties to witness, if it has one.'
+          format: byte
+          type: string
         tags:
           description: Omit it with a bearer token.
           format: byte
@@ -947,12 +954,17 @@ components:
     MaySignResponse:
       description: A verdict on each key, in the same order.
       properties:
+        marks:
+          description: For a request with a store, the marks that the parties hold of it.
+          format: byte
+          type: string
         verdicts:
           items:
             $ref: '#/components/schemas/SigningVerdict'
           type: array
       required:
         - verdicts
+        - marks
       type: object
     PartyFile:
       description: Something that a party or its operator has signed.

@@ -96,6 +96,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Operators deal an export, and running parties never do](exporting-keys.md)
 - [Parties certify a freeze, and the certificate is the record](freezing-keys.md)
 - [A coordinator keeps one memo for all epochs, and a party serves it only once it has that](facts.md)
+- [Facts come before requests, from every link](facts-before-requests.md)
 - [A freeze's mark is chosen before its first try](identity-of-freezes.md)
 - [One package asks several parties](asking-several-parties.md)
 - [A call about freezes waits for its answer](waiting-for-freezes.md)
@@ -189,6 +190,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [The parties witness the job store, in a poll beside the spend](job-witness.md)
 - [Keep open and ended jobs apart, in one table with the marks](job-store-layout.md)
 - [Settle every answer about a job, and give every job a twin](job-outcomes.md)
+- [The parties witness `sqlstore` too](witnessing-sqlstore.md)
 - [List jobs from an index, and read them as lookups do](listing-jobs.md)
 - [Time each call by stage, for the histograms, its reply and the log](stages.md)
 - [Jobs take their steps together, within a window](faster-jobs.md)

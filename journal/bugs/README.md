@@ -6,18 +6,19 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 - [Marks that are made after a handover reach the successor only through a coordinator that both epochs list](marks-after-handover-need-a-carrier.md)
 - [`SignJob` signs again after `sqlstore`'s database goes back to a snapshot in place](sqlstore-restored-in-place-signs-again.md)
+- [A stolen gateway's secret signs an approved job's message again](stolen-secret-reuses-job-approval.md)
+- [One client's flood on many streams takes a small coordinator past its `memory`](stream-flood-passes-memory.md)
+- [An ID that ran out of time under narrowed ballots stays in doubt if parties then restart](lapsed-ballots-leave-doubt.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
+- [An export frees nothing on a volume that has no block left](export-cannot-free-a-full-volume.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [An old epoch that joins two stale copies can hide a key from its successor](merged-histories-hide-key-from-successor.md)
-- [A party that has lost its place in a coordinator's freezes reads all their names before it serves it](gate-reads-all-names-again.md)
 - [A file of jobs is late on a disk that syncs in 20 ms](file-store-late-on-slower-disk.md)
-- [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
-- [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
 
 ## Shown to have no fix
 
@@ -49,6 +50,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ## Shown to be no bug
 
+- [Just after a succession, the old epoch's approval still signed](old-approval-signs-while-gateways-move.md)
 - [After a crash, the audit cannot say whether a share was released](audit-leaves-release-unrecorded.md)
 - [Can one party block an ID by reporting a false result?](false-result-blocks-an-id.md)
 - [A call on a raw stream can go unanswered at a coordinator's planned stop](stream-call-crosses-stop.md)
@@ -179,6 +181,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Jobs (`node/jobs`)
 
+- [A job's approval signed without limit after `never_signed`](approval-signs-after-never-signed.md)
+- [`SignJob` signed again after `sqlstore`'s database went back to a snapshot in place](sqlstore-restored-in-place-signs-again.md)
 - [After a zeroed page, a prune took young jobs](prune-after-zeroed-page-takes-young-jobs.md)
 - [A zeroed first page of a partition stopped every job, until a restore](zeroed-first-page-stops-every-job.md)
 - [With the fourth party 440 ms away, no listing of jobs ended](listing-never-ends-with-a-far-party.md)
@@ -326,6 +330,19 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A coordinator gave a lost freeze back to the old epoch, and signed with that key in the successor](successor-lacks-freeze-that-coordinator-kept.md)
 - [A removed cell answered for freezes that it never got](thaw-succeeds-and-key-stays-frozen.md)
 - [A thaw succeeded while lost freezes were given back, and the key then stayed frozen](thaw-undone-while-freezes-return.md)
+- [The gate holds back proof of lost keys, and a label gets a second key](gate-delays-tallies-label-gets-second-key.md)
+- [After a restore, a frozen key signs beside a coordinator that has kept its freeze](frozen-key-signs-beside-coordinator-that-kept-it.md)
+- [After a party restarts, a full note drops its newest freezes for the oldest](note-drops-newest-freeze-after-restart.md)
+- [While a successor is down, a freeze holds nowhere, and the old epoch signs on](freeze-lost-while-successor-is-down.md)
+- [While an old epoch is down, every thaw gets `retry`, and the key signs](refused-thaw-takes-effect.md)
+- [A thaw of a `tr` path succeeds, and does nothing](thaw-of-taproot-output-does-nothing.md)
+- [A party that cannot write one freeze serves no coordinator, and says that it is ready](full-policies-volume-shuts-gate.md)
+- [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
+- [A party that has lost its place in a coordinator's freezes reads all their names before it serves it](gate-reads-all-names-again.md)
+- [A saga demanded a handover from parties that had provably lost a freeze](saga-demands-handover-without-lost-freeze.md)
+- [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
+- [A coordinator's file of freezes is overwritten if it cannot be read, and a failed write is only logged](kept-freezes-fail-in-silence.md)
+- [A damaged log of freezes is never written anew](damaged-log-of-freezes-stays-damaged.md)
 
 ### Audit (`ops/audit`, `party/journal`)
 
@@ -356,6 +373,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Backups (`keys/backup`)
 
+- [With the coordinators' notes lost too, a restore gave newer labels second keys](unchecked-restore-frees-labels.md)
 - [One export as root left a backup whose restore was not whole](backup-export-by-root-spoils-restore.md)
 - [A dump that was restored with `--data-only` passed for the store](data-only-dump-signs-again.md)
 - [An export from a party that had not started since its restore left out the successor](export-drops-restored-successor.md)
@@ -467,6 +485,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Policies and manifests (`trust`, `peers/relay`)
 
+- [`policy init` dropped disabled keys and approvers with only a note](policy-init-drops-guards.md)
 - [After `deny-group CLIENT '*'`, `policy await` said that nobody had revoked](await-never-sees-all-groups-denied.md)
 - [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](approver-list-stalls-all-parties.md)
 - [With one party down, `policy await --group` could fail for as long as it stayed down](await-of-a-group-needs-all-seven.md)
@@ -496,6 +515,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Installing two policies in order, one cell after the other, raised `stale_policy`](stale-policy-raised-by-orderly-install.md)
 - [Two revisions that each list a lower cell can stop all making and listing of keys](two-lower-cells-in-two-revisions.md)
 - [`outcome_unknown` is said while the parties that hold the signature are up but not ready](unready-holder-not-awaited.md)
+- [After one new grant, a successor can ignore what all the old operators revoke](one-new-grant-hides-old-revocation.md)
+- [A cell added to a successor denies its new clients, and blocks the retirement](new-cell-denies-successors-client.md)
+- [A successor makes keys past a cap that the old epoch has lowered](successor-ignores-old-epochs-cap.md)
 
 ### Keys and cells (`keys`, `coordinator/desk`, `coordinator/router`)
 
@@ -503,6 +525,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A restarted coordinator handed out stamps of a successor that had no keys](restart-hands-out-stamps-that-cannot-sign.md)
 - [With the second cell down, a refusal to make keys named nobody, and the packages waited a minute](create-hangs-while-second-cell-is-down.md)
 - [When the first of two cells fell silent, a listing of keys was refused only after 1.4 s](listing-late-when-first-cell-freezes.md)
+- [One client that paged through its keys took a coordinator to twice its `memory`](paging-keys-passes-memory.md)
 - [After all seven parties started on empty directories, a label got a second key](all-disks-lost-label-moves.md)
 - [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](cancel-in-removed-cell-then-signed.md)
 - [Redials that had been cancelled held up the rest of a program's](cancelled-redials-keep-their-place.md)
@@ -614,9 +637,12 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`backup verify` passed against a cluster that had lost its keys](verify-passes-though-keys-are-lost.md)
 - [`oncesig verify --key ID` said `valid` for a signature by another key](verify-trusts-hex-label.md)
 - [A withdrawn import's key signs by its ID](withdrawn-key-signs-by-id.md)
+- [Once any key is disabled, a page of Bitcoin jobs stops all signing for a moment](disabled-key-makes-listing-stall-signing.md)
 
 ### Stored signatures and disks (`party/results`, `party/space`, `host/disk`)
 
+- [The largest policies took a party far past the `memory` that it asked for](largest-policies-pass-partys-memory.md)
+- [A cell that refused its only client for want of room kept getting that client's new IDs](full-cell-keeps-new-ids.md)
 - [One client's refused requests deleted an idle client's signatures](refused-requests-delete-others-signatures.md)
 - [When the room shrank, an idle small client lost all its signatures](shrinking-room-deletes-small-client.md)
 - [Of two clients whose IDs shared three bytes, one's flood deleted the other's signatures](clients-with-like-ids-share-one-account.md)

@@ -34,17 +34,20 @@ const (
 //	start NODES, stop NODES, cut NODES    cut is a power cut
 //	isolate NODES, join                   a partition, and its end
 //	foul, slow NODES, pause NODES         until the next rest: a network that loses, repeats and reorders; slow disks; paused parties
+//	far NODES                             likewise: coordinators whose links take 40 ms each way
 //	save NAME                             copies every disk
 //	rollback NODES NAME                   stops them, and puts those disks and policy files back
 //	restore NODES NAME                    stops them, and restores the backup that party 1 exported then
 //	wipe NODES                            stops them, and empties their disks
 //	create, freeze, thaw, revoke LABEL c1 a call; with "&" after it, the next step does not wait for its answer
+//	heap c1                               freezes so many paths that a party takes seconds to copy them from a note
 //	grow                                  adds a second cell to the newest epoch
 //	succeed                               signs a successor, and starts its parties
 //	handover c1                           `succession run`; it takes "&" too
 //	obey                                  the new operators disable what the old ones have
 //	install NODES                         gives coordinators the successor's manifest, if a handover has ended
 //	enable LABEL                          the newest epoch's operators alone enable a key again
+//	allow LABEL                           those of every epoch do
 //	retire                                retires the old epoch, if every node is up and the operators' checks pass
 //	signs, denies LABEL c1                demands that answer of the newest epoch
 //	wait 20ms, rest                       after a rest, every node must know what those that it reaches knew
@@ -84,8 +87,11 @@ func (s *saga) named(names string) []*node {
 func (s *saga) take(step string) {
 	step, hurried := strings.CutSuffix(step, " &")
 	words := append(strings.Fields(step), "", "")
+	if slices.Contains([]string{"isolate", "slow", "pause", "foul"}, words[0]) {
+		s.ledger.Hinder()
+	}
 	switch verb, first, second := words[0], words[1], words[2]; verb {
-	case "start", "stop", "cut", "isolate", "slow", "pause", "rollback", "restore", "wipe", "install":
+	case "start", "stop", "cut", "isolate", "slow", "pause", "far", "rollback", "restore", "wipe", "install":
 		for _, n := range s.named(first) {
 			s.treat(n, verb, second)
 		}
@@ -96,6 +102,14 @@ func (s *saga) take(step string) {
 		s.runUntil(2*callLimit, func() bool { return hurried || s.pending == 0 })
 	case "enable":
 		s.enable(s.eras[len(s.eras)-1], s.keyOf[first])
+	case "allow":
+		for _, e := range s.eras {
+			s.enable(e, s.keyOf[first])
+		}
+	case "heap":
+		if n := s.named(first)[0]; n.running() {
+			s.heap(n)
+		}
 	case "signs", "denies":
 		s.demandAnswer(s.named(second)[0], s.keyOf[first], verb == "signs")
 	case "handover":
@@ -136,6 +150,10 @@ func (s *saga) treat(n *node, verb, name string) {
 		}
 		if n.process.slowness[host.IO] = s.upTo(400 * ms); verb == "pause" {
 			n.process.pause()
+		}
+	case "far":
+		for i := 0; n.run != nil && i < len(n.run.stations); i++ {
+			n.run.stations[i].lag = 40 * ms
 		}
 	case "wipe":
 		s.wipe(n)
@@ -325,8 +343,10 @@ func (s *saga) rest() {
 		s.weather = weather{}
 		s.run(restTime)
 	}
-	for _, p := range s.parties() {
+	for _, p := range s.processes {
 		p.hurry()
+	}
+	for _, p := range s.parties() {
 		p.resume()
 	}
 	s.runUntil(2*callLimit, func() bool { return s.pending == 0 })
@@ -375,7 +395,13 @@ func (s *saga) healAll() {
 	serving := s.eras[len(s.eras)-1]
 	if serving.number > 1 {
 		lost := s.ledger.MayHaveLostKeys(1)
-		if s.take(pick(s.world, "handover c1", "handover c2")); s.courier != nil {
+		s.take(pick(s.world, "handover c1", "handover c2"))
+		if s.courier != nil && !lost && s.ledger.MayHaveLostFreezes() && strings.Contains(s.courier.machine.Progress().Trouble, "fewer freezes") {
+			for _, step := range []string{"wipe c1,c2", "start all", "rest", "handover c1"} { // as the refusal advises
+				s.take(step)
+			}
+		}
+		if s.courier != nil {
 			// A new party that lost its disk before it had met the others needs its operator, as the command says.
 			why := s.courier.machine.Progress().Trouble
 			if !lost && (!strings.Contains(why, "first-start file") || !s.ledger.LostADisk(2)) {

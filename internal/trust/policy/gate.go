@@ -54,6 +54,7 @@ type Gate struct {
 	revokers  int
 	held      []*Signed
 	earlier   Earlier
+	entries   *sync.Map // of *Client, by ident.Client, while there is an earlier epoch
 	recent    *standings
 	approvers *sync.Map // of tagKey, by secret.ClientKey
 	observers map[ident.Client]tagKey
@@ -174,6 +175,11 @@ func (g *Gate) MaySign(client ident.Client, key, child ident.Key, group string, 
 		return Unapproved
 	}
 	return Allowed
+}
+
+// Supervised reports whether any policy that the party holds names an approver for the client and group.
+func (g *Gate) Supervised(client ident.Client, group string) bool {
+	return g.standing(client, group).supervised
 }
 
 // judge also returns the operators who are against a request that it allows.
