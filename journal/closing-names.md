@@ -20,7 +20,7 @@ These were reasoned, and only the last was built.
 
 A seat may drop a whole stamp at any time, so to drop one name needs no new argument, and `outcome_unknown` already takes all seven parties' word that they have no seat and no result. The model lets seats close at any step.
 
-Safety is free, so the care is in not closing too soon. A coordinator asks for it only with every party heard, and after a cancel only once the last share is a second old. A seat agrees only if the name is cancelled, or if it sees that a party of the stamp has restarted. In the second case a dishonest coordinator could already block the ID for good, by declaring the seat that is gone.
+Safety is free, so the care is in not closing too soon. A coordinator asks for it only with every party heard, and after a cancel only once the last share is a second old. We first closed after any share. A tester's older script then failed: with one signer paused for 0.6 s and nothing else wrong, a racing cancel ended as `outcome_unknown`. So it now takes a whole lane's shares, or a coordinator that has gone, and that race stays in doubt as before. A seat agrees only if the name is cancelled, or if it sees that a party of the stamp has restarted. In the second case a dishonest coordinator could already block the ID for good, by declaring the seat that is gone.
 
 ## Ballots that lapsed
 

@@ -8,6 +8,6 @@
 
 **Cost.** Such a cancel gives no signature. One that a dishonest coordinator is sent, or that a party lies about, can end as `outcome_unknown` in place of `never_signed`, where it was in doubt.
 
-**Test.** `TestEveryIDOfACrashedCoordinatorEndsWithinTwoSeconds` in `internal/testing/sim`. The referee now demands a final answer of every cancel while seven parties are up.
+**Test.** `TestEveryIDOfACrashedCoordinatorEndsWithinTwoSeconds` in `internal/testing/sim`. The referee now demands a final answer of every cancel while seven parties are up, unless a coordinator that got shares still runs.
 
 State: fixed

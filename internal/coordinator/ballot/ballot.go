@@ -9,8 +9,9 @@
 //   - A second process of that party is in reach, and was not asked.
 //
 // An ID is in doubt for as long as the parties that could sign it, or may have a share of it, are away. With all seven
-// in reach, its name is closed if the doubt would last ([Case.Hopeless]). These cases are left, and a cancel ends each.
+// in reach, its name is closed if the doubt would last ([Case.Hopeless]). These cases are left, and a cancel ends all but the first.
 //
+//   - A cancel overtook some members of a lane after the others had released shares, and their coordinator still runs.
 //   - Two messages have each bound some seats, or a cancel has marked some, and no lane is left.
 //   - The stamp has closed at some parties that did not restart, and under four seats are left.
 //   - Shares were released, no signature was chosen, and nobody has sent the request since. Only a lookup is in doubt.

@@ -176,6 +176,8 @@ type Finding struct {
 	Flying bool
 	// Signed says that the seat has released a share, and Voted that it has a vote.
 	Signed, Voted bool
+	// Deserted, with either, says that the ballot's coordinator has gone.
+	Deserted bool
 	// Age, with either, is the time since it last did one of those.
 	Age time.Duration
 	// Past is set if, and only if, the seat has promised the question's ballot.
@@ -217,6 +219,7 @@ func (f *Finding) fields(c *codec.Codec) {
 	codec.Uint(c, &f.Round)
 	c.Bool(&f.Signed)
 	c.Bool(&f.Voted)
+	c.Bool(&f.Deserted)
 	codec.Uint(c, &f.Age)
 	promised := f.Past != nil
 	if c.Bool(&promised); promised && c.Reading() {

@@ -79,3 +79,15 @@ func TestNoNameIsClosedWhileAPartyIsUnheard(t *testing.T) {
 		w.mustSign(c2, r)
 	})
 }
+
+// One member never gets its receipts, and the cancel comes before the hedge. No process has ended.
+func TestACancelThatOvertakesARunningCoordinatorClosesNoName(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r := w.fresh(c1)
+		w.stallOneMember(c1, r)
+		w.ask(c2, cancelOf(r))
+		c1.resume()
+		w.run(3 * time.Second)
+		w.mustDoubt(c2, cancelOf(r), 0)
+	})
+}

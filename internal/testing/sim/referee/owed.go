@@ -42,6 +42,8 @@ type Calm struct {
 	Aged ident.PartySet
 }
 
+func (c Calm) stillRuns(s release) bool { return slices.Contains(c.Coordinators, s.of.coordinator) }
+
 // Debt is the least that a call must be given, if it is sent again for long enough.
 type Debt uint8
 
@@ -74,7 +76,7 @@ func (r *Referee) Owed(call *service.Call, calm Calm) Debt {
 	case call.Op != service.Sign && enough && heard && len(h.signers) == 0:
 		return FinalAnswer
 	case up != r.cluster.Everyone():
-	case seats == 0, call.Op == service.Cancel, call.Op == service.Sign && len(h.requests) == 1 && !h.cancelled && calm.Aged == 0:
+	case seats == 0, call.Op == service.Cancel && !slices.ContainsFunc(h.signers, calm.stillRuns), call.Op == service.Sign && len(h.requests) == 1 && !h.cancelled && calm.Aged == 0:
 		return FinalAnswer
 	}
 	return Doubt
