@@ -4,6 +4,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
+- [A cancel that overtakes one stalled signer stays in doubt](cancel-overtakes-a-signer.md)
 - [Marks that are made after a handover reach the successor only through a coordinator that both epochs list](marks-after-handover-need-a-carrier.md)
 - [`SignJob` signs again after `sqlstore`'s database goes back to a snapshot in place](sqlstore-restored-in-place-signs-again.md)
 - [A stolen gateway's secret signs an approved job's message again](stolen-secret-reuses-job-approval.md)
