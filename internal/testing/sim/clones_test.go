@@ -130,6 +130,60 @@ func TestACloneGivesOneSignatureWhileTheOthersAreConnected(t *testing.T) {
 	}
 }
 
+// twinFor gives the second coordinator a clone of party 1, and the first the original. The parties hear both.
+func (w *world) twinFor(c1, c2 *process) (original *process) {
+	original = w.first(1)
+	clone := w.cloneMemory(original)
+	w.cuts = append(w.cuts, cut{c1, clone}, cut{clone, c1}, cut{c2, original}, cut{original, c2})
+	return original
+}
+
+// The first coordinator's lane is far, so it declares five seats, and the votes of party 2 and a clone choose.
+// The second is near four of those five, and too far from party 2 for the usual canvass.
+func TestACloneGivesOneSignatureUnderABallotThatWasNarrowedForTime(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.attackers.cloneable = set(1)
+		c1, c2 := w.open()
+		w.mustCarry(1, c1, c2)
+		original := w.twinFor(c1, c2)
+		near := func(p *process) bool { return p == c1 || p == original || p.peer.Party == 2 }
+		w.filter = func(pc parcel) bool {
+			if near(pc.from()) == near(pc.to.owner) {
+				return true
+			}
+			w.after(75*ms, pc.deliver)
+			return false
+		}
+		w.run(5 * time.Second)
+		for lead := 60 * ms; lead < 260*ms; lead += 20 * ms {
+			r := w.fresh(c1)
+			w.submit(c1, r)
+			w.after(lead, func() { w.resend(c2, r, 2) })
+			w.mustGiveOne(r, c1, c2)
+		}
+		w.reached(Narrowed, DeclarationMet)
+	})
+}
+
+// Four parties are up. The first coordinator's proposal reaches its copy of party 1 before a repeat reaches the rest.
+func TestAClonesVoteAloneChoosesNothing(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.attackers.cloneable = set(1)
+		c1, c2 := w.open()
+		w.lastFour()
+		w.mustCarry(1, c1, c2)
+		original := w.twinFor(c1, c2)
+		w.settle()
+		r := w.fresh(c1)
+		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypePropose && pc.from() == c1 && pc.to.owner != original })
+		w.submit(c1, r)
+		w.run(10 * ms)
+		w.await(w.resend(c2, r, 2))
+		release()
+		w.mustGiveOne(r, c1, c2)
+	})
+}
+
 // One side has chosen a signature, and nobody knows. The other is then asked, by a caller that may have moved there.
 func TestACloneHidesNoVote(t *testing.T) {
 	for name, again := range map[string]func(*world, *process, request){
