@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -13,12 +14,24 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 func TestNoAddressIsDerivedFromACharacterOfALaterUnicode(t *testing.T) {
 	key := keyOf(apitest.NewCluster(t))
 	want(t, second(key.Derive("Zoe\u0308")), nil)
 	want(t, second(key.Derive("\U00011382\U000113c9")), client.ErrInvalid)
+}
+
+func TestNoBitcoinKeyGetsAnEd25519Child(t *testing.T) {
+	var fault error
+	for x := range byte(255) {
+		key := client.KeyID{0: 1, 1: x}
+		if second(client.Secp256k1.Derive(key, "0/5")) == nil && second(key.Derive("0/5")) == nil {
+			fault = fmt.Errorf("%v is a key on both curves, and no curve is asked for", key)
+		}
+	}
+	known.Bug(t, "some-bitcoin-keys-pass-for-ed25519", fault)
 }
 
 var update = flag.Bool("update", false, "rewrite "+derivedPath)

@@ -4,6 +4,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
+- [With no curve named, one Bitcoin key in 16 gets an Ed25519 child](some-bitcoin-keys-pass-for-ed25519.md)
+- [A job can be `never_signed` though the parties have a signature that no caller was given](never-signed-misses-unwitnessed-id.md)
 - [A cancel that overtakes one stalled signer stays in doubt](cancel-overtakes-a-signer.md)
 - [Marks that are made after a handover reach the successor only through a coordinator that both epochs list](marks-after-handover-need-a-carrier.md)
 - [`SignJob` signs again after `sqlstore`'s database goes back to a snapshot in place](sqlstore-restored-in-place-signs-again.md)

@@ -19,6 +19,7 @@ import (
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/node/jobs/witness"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/mark"
 )
 
@@ -318,6 +319,30 @@ func TestAStoreThatLosesOnlyASignaturesOwnCommitSignsNoJobAgain(t *testing.T) {
 		c.want("signed", sign(g))
 		clear(c.signatures)
 		c.want("retry", sign(c.gatewayAt(1)))
+	})
+}
+
+// dying is the parties, as seen by a gateway none of whose marks reaches them.
+type dying struct{ *copies }
+
+func (d dying) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed) error {
+	if len(marks) > 0 {
+		return &service.Refusal{Code: service.Retry}
+	}
+	return d.copies.ShowMarks(ctx, g, nil)
+}
+
+func TestAJobWhoseOnlyCommitWasLostUnwitnessedIsNotCalledNeverSigned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCopies(t, 0)
+		r := &run{copies: c, Witness: witness.New("ours", dying{c}), at: func() int { return 0 }, slot: make(chan mark.Mark, 1)}
+		r.slot <- mark.Mark{Writer: mark.Writer{255}}
+		c.want("retry", sign(jobs.New(r, "ours", c)))
+		var fault error
+		if cancel(c.gatewayAt(1)).Outcome == job.NeverSigned && len(c.signatures) > 0 {
+			fault = errors.New("the job is never_signed, and the parties have signed it")
+		}
+		known.Bug(t, "never-signed-misses-unwitnessed-id", fault)
 	})
 }
 
