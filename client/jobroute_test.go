@@ -358,6 +358,22 @@ func TestRefusalsAboutOneJobStarveNoRetries(t *testing.T) {
 	})
 }
 
+func TestAShortSilenceMakesNoStandbysDenialFinal(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		keys := &revocable{Keys: cluster}
+		keys.revoked.Store(true)
+		down, sound := cluster.Start(t, 1), cluster.Start(t, 3)
+		outdated := cluster.Start(t, 2, func(cfg *apiserver.Config) { cfg.Keys = keys })
+		down.Kill()
+		for _, order := range [][]*apitest.Coordinator{{down, outdated, sound}, {down, sound, outdated}} {
+			c := configure(t, client.Config{Access: gateway}, order...)
+			want(t, second(c.GetKey(t.Context(), keyOf(cluster))), nil)
+			time.AfterFunc(600*time.Millisecond, sound.Freeze())
+			want(t, second(c.GetKey(t.Context(), keyOf(cluster))), nil)
+		}
+	})
+}
+
 func TestAStandbysDenialIsDoubtedInEveryCall(t *testing.T) {
 	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
 		keys := &revocable{Keys: cluster}

@@ -143,7 +143,8 @@ type unaryCall struct {
 	last   error // the retry that says most
 }
 
-// round tries each coordinator that is connected. Once it doubts a refusal, it tries all that it can reach.
+// round tries each coordinator that is connected. Once it doubts a refusal, it tries all that it can reach,
+// and leaves none for a short silence, since the one that seems better has already refused.
 func (u *unaryCall) round(ctx, retrying context.Context) error {
 	c, doubting := u.client, false
 	// The order is taken afresh for each try, since a coordinator may connect during the last.
@@ -160,8 +161,9 @@ func (u *unaryCall) round(ctx, retrying context.Context) error {
 		if tried = append(tried, link); doubting {
 			c.open(retrying, link)
 		}
-		err := c.try(ctx, link, u.perTry, u.call)
+		err := c.try(ctx, link, u.perTry, doubting, u.call)
 		if u.missed[link] = err; c.doubts(link, err) {
+			tried = slices.DeleteFunc(tried, func(left int) bool { return !doubting && errors.Is(u.missed[left], errAbandoned) })
 			doubting = true
 			continue
 		}
@@ -231,13 +233,15 @@ func (c *Client) holding(ctx context.Context, link, size int, call func(*line.Co
 }
 
 // try makes one call, and abandons it if the coordinator falls silent while another answers.
-func (c *Client) try(ctx context.Context, link int, timeout time.Duration, call func(context.Context, pb.SignerClient) error) error {
+func (c *Client) try(ctx context.Context, link int, timeout time.Duration, patient bool, call func(context.Context, pb.SignerClient) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
 	return c.holding(ctx, link, 0, func(conn *line.Conn) error {
-		go c.watchTry(ctx, link, conn, abandon)
+		if !patient {
+			go c.watchTry(ctx, link, conn, abandon)
+		}
 		err := call(ctx, conn.API)
 		if errors.Is(line.Explain("", err), ErrRetry) && errors.Is(context.Cause(ctx), errAbandoned) {
 			return errAbandoned

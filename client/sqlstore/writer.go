@@ -38,7 +38,7 @@ const (
 		RAISE USING ERRCODE = '` + outdated + `', MESSAGE = 'oncesig_jobs has just lost or deleted rows; send the job again';
 	END IF;
 END $$;
-INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES (%s, %s, '', '') ON CONFLICT (job) DO UPDATE SET digest = excluded.digest;`
+INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES (%s, %s, '', '') ON CONFLICT (job) DO UPDATE SET digest = greatest(oncesig_jobs.digest, excluded.digest);`
 	outdated = "OS002"
 
 	// spoil has guard refuse every worker, even one of an earlier release.

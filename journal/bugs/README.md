@@ -107,6 +107,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Clients (`client`, `internal/caller`, `packages`, `examples`)
 
+- [A short silence of the sound gateway made a standby's denial final](short-silence-makes-standbys-denial-final.md)
 - [The packages' new budget was spent on gateways that were down](packages-budget-goes-to-dead-gateways.md)
 - [One job with a doubtful key made the packages' other calls late](one-slow-job-delays-its-gathered-calls.md)
 - [Under a small rate limit, the packages never made more than 1,000 keys](packages-create-never-fits-rate-limit.md)
