@@ -4,6 +4,14 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
+- [A finished job gets `retry` while four parties answer, if one cannot sign](finished-job-needs-a-stamp.md)
+- [One job that is sent to a stale copy stops the sound `sqlstore` too](stale-copy-stops-sound-sqlstore.md)
+- [With two cells, a routine restore stops the making of keys](restore-beside-second-cell-makes-no-key.md)
+- [With one dissenting operator, a crashed coordinator's cancels stay in doubt](dissenter-keeps-closed-id-in-doubt.md)
+- [A restored `sqlstore` has a `never_signed` job signed before it notices](restored-sqlstore-signs-before-it-asks.md)
+- [One key of the successor's keeps a whole freeze from the old epoch](one-new-key-keeps-freeze-from-old-epoch.md)
+- [While a successor is down, `keys freeze LABEL` freezes nothing](freeze-by-label-misses-old-epoch.md)
+- [A successor's cell that missed a grant ignores the old epoch's revocation](returning-cell-ignores-old-revocation.md)
 - [With no curve named, one Bitcoin key in 16 gets an Ed25519 child](some-bitcoin-keys-pass-for-ed25519.md)
 - [A job can be `never_signed` though the parties have a signature that no caller was given](never-signed-misses-unwitnessed-id.md)
 - [A cancel that overtakes one stalled signer stays in doubt](cancel-overtakes-a-signer.md)
@@ -185,6 +193,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Jobs (`node/jobs`)
 
+- [A network cut stopped a sound `sqlstore` for good](network-cut-stops-sqlstore.md)
 - [A job's approval signed without limit after `never_signed`](approval-signs-after-never-signed.md)
 - [`SignJob` signed again after `sqlstore`'s database went back to a snapshot in place](sqlstore-restored-in-place-signs-again.md)
 - [After a zeroed page, a prune took young jobs](prune-after-zeroed-page-takes-young-jobs.md)

@@ -30,4 +30,4 @@
 | The newer harness on 0.7.0, [for jobs](harness-for-0.7.0-jobs.patch) and [for pacing](harness-for-0.7.0-pacing.patch) | Patches for `5ab77c87`, with which it ran in turns with later builds |
 | [The upgrade to 0.8.0](final-upgrade.md) | A loaded cluster of 0.7.0 with its programs, killed migrations, the archive, and the audit of jobs against what they had to show |
 | [The final figures of 0.8.0](final-figures.md) | Each bar on speed, with its runs and the CPU that hosts withheld. Many were missed, and some not run. |
-| [The first testers of 0.9.0](first-testers-of-0.9.0.md) | What five model testers ran and found, the tests that became weaker, and the leads |
+| [The first testers of 0.9.0](first-testers-of-0.9.0.md) | What seven model testers ran and found, the tests that became weaker, and the leads |

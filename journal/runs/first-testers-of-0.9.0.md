@@ -16,6 +16,12 @@ All were models, on real processes. They shared one machine with the builds, at 
 |---|---|---|
 | Rule 42, exports, the audit and succession | Four soaks with floods, kills, full volumes and new disks. All 228,638 signatures were given again. | Five faults, of which one stays open |
 | Jobs and clients | 36 rounds of restores under load, three upgrades from 0.8.0 with 35,416 jobs, and 16,482 results over TLS | Eleven faults. Two gave a job a second signature. |
+| Freezes, labels and restores | 26 earlier cases, 30 races for the limit, and one record of 20,643 replies | Four faults, all open |
+| Votes and `sqlstore` | Three records: 2,837 IDs and 87 faults. Seven signatures were lost with their disks. | Five faults, of which four stay open |
+
+## The cases, on 96c9640a
+
+Of the 78 cases that were open at 0.8.0, 75 hold, and so do all 257 that had been fixed before. Seven of those scripts are adapted copies, whose patches are in `cases`. `file-store-late-on-slower-disk`, `one-retry-makes-gateway-refuse-a-burst` and `stream-flood-passes-memory` still fail. `refused-requests-delete-others-signatures` could not test until its exports were given `--regular`.
 
 ## Replaced tests that a second reader called weaker
 
@@ -26,6 +32,9 @@ All were models, on real processes. They shared one machine with the builds, at 
 - `TestMessagesGoBeforeSignatures` checks a forecast, and `TestAFullStoreRefusesWorkAndKeepsEverySignature` no longer demands an unready party.
 - `TestAJobEndsThoughACallHasTimeForOnlyOneTrip` sleeps before its revocation, and `TestAJobWritesNoMoreAfterPruning` allows four pages for three.
 - The packages' budgets allow 119 tries for 87, and the balancer's check of slow refusals passes unless it gets 503.
+- The simulator's `answersTo` knows a refusal by its text. The freezes' rig advances time without bound. `Ledger.Unconfirmed` excuses every label since the last rest.
+- No test reaches a removed cell's final `outcome_unknown` through the router. `rob` has no positive control after a succession, and `disputes_test.go` no longer votes at a wary seat.
+- The script `freeze-succeeds-and-key-signs` now ends at `invalid`, and holds if it is given `next_mark`. The approval's script passes on `withdrawn`, however many signatures follow.
 
 ## The gate's failures on a busy machine, at 0.8.0
 
@@ -46,5 +55,8 @@ All were models, on real processes. They shared one machine with the builds, at 
 - A restore outside the lowest cell, or beside a stale note, can still give a label a second key.
 - With one unknown key in its list, a thaw thaws none. A job that names an unknown key cannot be cancelled.
 - A zeroed page of marks stops jobs until `REINDEX`. One restore by `DELETE` and `COPY` left a store refused as another's.
+- A party that is up but unready gets no seat, so three further failures can stop an ID. That is weaker than 0.8.0.
+- With ailing disks, 496 of 499 doubts took over 250 ms.
+- With the successor down, the old epoch decides `/v1/frozen`, and who owns a group.
 - Jobs stayed at a choked home cell while the other was sound.
 - The race detector died once in `node/apiserver`. `TestAPageThatIsArrivingIsNotAbandoned` and the test of jobs behind a pooler each failed once, at load averages over 250.

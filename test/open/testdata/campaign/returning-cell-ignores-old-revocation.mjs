@@ -1,0 +1,76 @@
+// docs/operate/moving-keys.md: "New parties also refuse what four old policies revoke later". A successor has two cells, and a key that was disabled at the handover.
+// While its second cell is down, the operators of both epochs enable the key, and it signs. All seven old operators then disable it, and the first cell refuses.
+// The second cell comes back. It should refuse too. CONTROL=1: it stops only after the key is enabled.
+const CONTROL = process.env.CONTROL === "1", seven = [1, 2, 3, 4, 5, 6, 7];
+const must = (...args) => { const r = cli(args); if (r.code) throw new Error(`${args.slice(0, 2).join(" ")}: ${r.out}`); return r.stdout; };
+const oldOp = (n) => ["--manifest", c.manifest, "--admin-key", `${home}/cluster/p${n}.admin`, "--policy", `${home}/cluster/p${n}.policy`];
+const operators = (...args) => seven.forEach((n) => must("policy", ...args, ...oldOp(n)));
+const down = (nodes, signal) => Promise.all(nodes.map((n) => halt(n, signal)));
+async function up(nodes) { nodes.forEach((n) => revive(n)); for (const n of nodes) if (!(await ready(n, 60))) throw new Error(`${n.name} is not ready`); }
+async function settled(seconds, ask) { let r; await until(seconds, async () => (r = await ask()).status && r.code !== "retry"); return r; }
+const next = `${dir}/next/manifest.toml`, own = (n, file) => `${dir}/next/${n}/${file}`, heirs = [];
+const newOp = (n) => ["--manifest", next, "--admin-key", own(n, "admin.key"), "--policy", own(n, "policy.toml")];
+function succeed(via) {
+  const m = ["--manifest", next], url = ["--url", via.url, "--timeout", "20s"];
+  for (const n of seven) must("party", "init", "--number", `${n}`, "--dir", own(n, ""));
+  const id = must("succession", "draft", ...url, "--manifest", c.manifest, "--addresses", seven.map((n) => `127.0.0.2:${PORT + n}`).join(), "--out", next,
+    ...seven.map((n) => own(n, `party${n}.card`))).match(/cluster +(\w+)/)[1];
+  for (const n of seven) must("manifest", "sign", ...m, "--admin-key", own(n, "admin.key"));
+  for (const n of seven) must("manifest", "sign", ...url, ...m, "--hand-over-to", id, "--admin-key", `${home}/cluster/p${n}.admin`, "--secret", `${home}/cluster/p${n}.secret`);
+  for (const n of seven) {
+    const p = { name: `new party ${n}`, config: own(n, "party.toml"), log: own(n, "log"), data_dir: own(n, "data"), admin: `http://127.0.0.2:${PORT + 8 + n}` };
+    must("party", "pin", ...m, "--secret", own(n, "party.secret"), "--cluster", id);
+    must("succession", "policy", ...url, ...m, "--like", `${n}`, "--admin-key", own(n, "admin.key"), "--policy", own(n, "policy.toml"));
+    fs.mkdirSync(p.data_dir); fs.renameSync(own(n, "party.secret.first-start"), `${p.data_dir}/first-start`);
+    fs.writeFileSync(p.config, `manifest = '${next}'\nsecret = 'party.secret'\npolicy = 'policy.toml'\ncell = 100\ndata_dir = 'data'\n` +
+      `admin = '${p.admin.slice(7)}'\npool = 3000\njournal_quota = '64 MiB'\nresults_quota = '256 MiB'\n`);
+    p.argv = [BIN, "party", "--config", p.config]; revive(p); heirs.push(p);
+  }
+  return id;
+}
+const handOver = (via, timeout = "60s") => cli(["succession", "run", "--config", via.config, "--manifest", next, "--timeout", timeout]);
+const install = (k) => { fs.copyFileSync(next, `${k.manifest}.new`); fs.renameSync(`${k.manifest}.new`, k.manifest); };
+const moved = (k) => until(30, async () => (await call("/v1/status", null, k.url)).epoch === 2);
+async function begin(coordinators, ...flags) {
+  await start("--coordinators", `${coordinators}`, "--pool", "3000", ...flags);
+  await down(c.coordinators, "SIGTERM");
+  for (const k of c.coordinators) {
+    fs.copyFileSync(c.manifest, k.manifest = `${dir}/${k.name}-manifest.toml`);
+    fs.writeFileSync(k.config, fs.readFileSync(k.config, "utf8").replace(/^manifest = .*/m, `manifest = '${k.manifest}'`));
+  }
+  await up(c.coordinators);
+  await sleep(1000);
+}
+async function tries(seconds, via, more = {}) {
+  const got = {};
+  for (const end = Date.now() + seconds * 1000; Date.now() < end; await sleep(100)) { const r = await sign(more, via.url), kind = r.signature ? "signed" : r.code; got[kind] = (got[kind] ?? 0) + 1; }
+  return got;
+}
+const kind = (r) => r.signature ? "signed" : r.code ?? r.status;
+await begin(2);
+const [first, second] = c.coordinators, url = ["--url", first.url, "--timeout", "20s"], heirsDo = (...args) => seven.forEach((n) => must("policy", ...args, ...newOp(n)));
+operators("disable-key", c.key, "--offline"); await sleep(2000);
+succeed(first);
+if (handOver(first).code) throw new Error("the handover does not end");
+c.coordinators.forEach(install);
+for (const k of c.coordinators) if (!(await moved(k))) throw new Error("the successor gets no request IDs");
+const revision = `${dir}/next/revision.toml`;
+must("manifest", "revise", ...url, "--manifest", next, "--cell", "101=" + seven.map((n) => `127.0.0.3:${PORT + n}`).join(), "--out", revision);
+for (const n of seven) must("manifest", "sign", ...url, "--manifest", revision, "--admin-key", own(n, "admin.key"));
+fs.renameSync(revision, next); c.coordinators.forEach(install);
+const twins = seven.map((n) => {
+  const config = own(n, "twin.toml"), admin = `127.0.0.3:${PORT + 8 + n}`;
+  fs.writeFileSync(config, `manifest = '${next}'\nsecret = 'party.secret'\npolicy = 'policy.toml'\ncell = 101\ndata_dir = 'data2'\nadmin = '${admin}'\npool = 3000\njournal_quota = '64 MiB'\nresults_quota = '256 MiB'\n`);
+  return { name: `party ${n} of the second cell`, log: own(n, "twin.log"), admin: `http://${admin}`, argv: [BIN, "party", "--config", config] };
+});
+await up(twins); await sleep(2000);
+if (!CONTROL) await down(twins, "SIGTERM");
+operators("enable-key", c.key, "--offline"); heirsDo("enable-key", c.key, "--offline"); await sleep(3000);
+if (!(await settled(10, sign)).signature) throw new Error("the key does not sign once it is enabled");
+if (CONTROL) await down(twins, "SIGTERM");
+operators("disable-key", c.key, "--offline"); await sleep(4000);
+const before = await tries(1, second);
+if (before.signed || !before.denied) throw new Error(`the first cell gives ${JSON.stringify(before)}`);
+await up(twins); await sleep(14000); // the second coordinator moves back to its own cell
+const got = [await tries(2, first), await tries(2, second)], fault = got.some((g) => g.signed);
+finish(fault ? 1 : got.every((g) => g.denied) ? 0 : 2, `${fault ? "FAULT" : "held"}: a key that all seven old operators have disabled got ${JSON.stringify(before)}; with the second cell back, the two gateways give ${JSON.stringify(got)}`);
