@@ -160,6 +160,17 @@ func (st opened) list(group string, size int) (a wire.KeyAnswer) {
 	return a
 }
 
+// To make them again takes cores just as machines return.
+func TestSavedSharesOutlastAPowerLoss(t *testing.T) {
+	d := memdisk.New(nil)
+	v := newFiles(d)
+	must(0, v.Save(recovered(v, fakeRun(0, 3))))
+	before := d.Used()
+	if d.LoseUnsynced(func(int) int { return 0 }); d.Used() != before {
+		t.Errorf("%d of %d bytes are left", d.Used(), before)
+	}
+}
+
 func TestANewKeyIsSavedAheadOfFetchedOnes(t *testing.T) {
 	st := open(memdisk.New(nil), LimitsFor(0))
 	var last *Run

@@ -97,7 +97,7 @@ func TestRefillKeepsUpAndLeavesTheCoresMostlyFree(t *testing.T) {
 		for _, stock := range []int{0, target} {
 			least, due, spare := model(c.cores, c.rate, c.cost, stock, true)
 			needed := c.rate / block * c.cost.Seconds()
-			if least <= 0 || due > needed+0.2 || spare < 0.25 || spare > 0.35 {
+			if least <= 0 || due > needed+0.2 || spare < 0.09 || spare > 0.13 {
 				t.Errorf("%+v from a stock of %d: %d at hand, %.2f cores for the load and %.2f for the rest", c, stock, least, due, spare)
 			}
 		}
@@ -118,6 +118,8 @@ func TestALaneGetsMoreCoresOnlyIfItsCoordinatorsWouldWait(t *testing.T) {
 		"a failover has emptied its shelf": {Lane{Hand: -8 * block, Unspent: 21 * block, Short: target, Rate: 30000}, 1},
 		"its leases are nearly spent":      {Lane{Hand: -8 * block, Unspent: 2 * block, Short: target, Rate: 30000}, 8},
 		"one lease is":                     {Lane{Hand: -8 * block, Unspent: 21 * block, Short: target, Rate: 30000, Bare: true}, 8},
+		"it is idle, and calls await it":   {Lane{Hand: -block, Unspent: block, Short: target, Young: true, Awaited: true}, 1},
+		"it is idle, and none do":          {Lane{Hand: -block, Unspent: block, Short: target, Young: true}, 0},
 		"it is young, and ahead":           {Lane{Hand: block, Unspent: 21 * block, Short: target, Rate: 30000, Young: true}, 0},
 	} {
 		p := Pacer{Cores: 16, Target: target}
@@ -134,7 +136,7 @@ func TestALaneGetsMoreCoresOnlyIfItsCoordinatorsWouldWait(t *testing.T) {
 
 func TestSpareWorkGivesWayToBatchesThatWait(t *testing.T) {
 	const took = 10 * ms
-	for delay, want := range map[time.Duration]time.Duration{0: 2 * took, noticeable: 5 * took, time.Hour: 23 * took} {
+	for delay, want := range map[time.Duration]time.Duration{0: 8 * took, noticeable: 17 * took, time.Hour: 71 * took} {
 		p := Pacer{Cores: 4, Target: target}
 		o, _ := p.Next(0, &State{ReserveShort: true, Serving: true})
 		rest := p.Done(took, o, delay)
