@@ -33,3 +33,12 @@ func (m *Machine) faltering(l *link) bool {
 func (l *link) lull() time.Duration {
 	return min(max(margin, l.gap+tick/2), 2*margin+tick/2) + l.news.Slack
 }
+
+// prod asks a faltering link for a batch. If none comes, and another coordinator says that parties
+// have failed, its calls move without waiting for a heartbeat to be missed.
+func (m *Machine) prod(l *link) {
+	if m.busy() && l.proddedAt <= l.heardAt && l.news.Slack == 0 {
+		l.proddedAt = m.now
+		m.driver.Ping(l.conns[0])
+	}
+}

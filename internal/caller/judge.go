@@ -62,10 +62,11 @@ type link struct {
 	readyAt, signedAt  time.Duration // its last batch that said ready, and its last signature or final refusal
 	blamedAt, refuseAt time.Duration // when it last failed a call by its own fault, and for any reason
 
-	provenAt time.Duration // when it last showed that the parties take its secret
-	shedAt   time.Duration // when it last refused an errand that was then served
-	heardAt  time.Duration // its last batch
-	shakenAt time.Duration // when it last began to be excused
+	provenAt  time.Duration // when it last showed that the parties take its secret
+	shedAt    time.Duration // when it last refused an errand that was then served
+	heardAt   time.Duration // its last batch
+	proddedAt time.Duration // when it was last pinged for a lull
+	shakenAt  time.Duration // when it last began to be excused
 
 	// After a setback it is away, and then gets its calls back over a ramp.
 	away                 bool
@@ -104,7 +105,7 @@ func (m *Machine) Heard(now time.Duration, conn *Conn, news News) {
 		l.readyAt = now
 	}
 	if news.Shaken && now-l.shakenAt > excuseEvery {
-		l.shakenAt = now
+		l.shakenAt, m.shakenAt, m.due = now, now, now
 		if now-m.alarmAt > stuck { // or each standby that answers would raise it again
 			m.alarm(now)
 		}
@@ -152,7 +153,11 @@ func (m *Machine) silence(conn *Conn) time.Duration {
 		return longAgo
 	}
 	l := m.links[conn.Link]
-	return m.now - conn.quietFrom - m.cfg.Failover - l.roundTrip - l.news.Slack
+	past := m.now - conn.quietFrom - m.cfg.Failover
+	if l.proddedAt > l.heardAt && m.now-m.shakenAt < stuck {
+		past = max(past, m.now-l.proddedAt-m.cfg.Failover/5)
+	}
+	return past - l.roundTrip - l.news.Slack
 }
 
 // watch measures how late a link is with what it owes.
@@ -190,7 +195,7 @@ func (m *Machine) watch(l *link, fading float64) {
 	if late > 0 && !m.excused(l) && float64(4*late) > max(float64(open), m.calls*l.offer.Seconds()) {
 		l.arrears = max(l.arrears, by/time.Duration(late))
 	}
-	l.silent = silent && m.now-heard >= m.cfg.Failover
+	l.silent = silent && (m.now-heard >= m.cfg.Failover || l.proddedAt > l.heardAt)
 }
 
 // unhindered is what a try takes if it meets no queue on its way.

@@ -60,6 +60,7 @@ type Machine struct {
 
 	now, ticked, due time.Duration
 	putOff           bool          // the last tick was, for a stall
+	shakenAt         time.Duration // when a coordinator last began to say that parties have failed
 	alarmAt          time.Duration // the last sign that machines have failed
 	servedAt         time.Duration // the last answer that was no refusal
 
@@ -82,7 +83,7 @@ type Machine struct {
 
 // New returns a machine whose first tick is due at once.
 func New(cfg Config, driver Driver, now time.Duration) *Machine {
-	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now, alarmAt: longAgo, shedAt: longAgo, budget: minSavings}
+	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now, alarmAt: longAgo, shakenAt: longAgo, shedAt: longAgo, budget: minSavings}
 	m.turn = int(m.random.Int32() / 2)
 	for i := range cfg.Links {
 		m.links = append(m.links, newLink(i))
@@ -142,6 +143,7 @@ func (m *Machine) Tick(now time.Duration) {
 		m.watch(l, fading)
 		if m.faltering(l) {
 			m.alarm(l.readyAt + l.lull())
+			m.prod(l)
 		}
 	}
 	m.regrade()

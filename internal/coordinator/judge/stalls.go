@@ -13,11 +13,16 @@ const (
 	probation = time.Second
 	// stallMemory is how long a silence that has ended shows that its party is prone to them.
 	stallMemory = 3 * probation
+	// stallHalfLife is how soon the longest stall is forgotten, as a measure of the next.
+	stallHalfLife = 10 * time.Second
+	// sameMoment is how far apart beats seem that were due together.
+	sameMoment = 2 * time.Millisecond
 )
 
 // stalls is what is known of one party's recent silences.
 type stalls struct {
 	risk       presence.Fading // what they count against its lanes
+	quiet      time.Duration   // at the last look
 	underWay   bool
 	proneUntil time.Duration
 }
@@ -26,7 +31,10 @@ type stalls struct {
 func (j *Judge) noteQuiet(p ident.Party, quiet time.Duration) {
 	now := j.host.Now()
 	s := &j.stalls[p]
-	if s.underWay && quiet <= timing.Slack {
+	if quiet < s.quiet && s.quiet < timing.Promise {
+		j.longest.Add(now, max(0, float64(s.quiet)-j.longest.Value(now)))
+	}
+	if s.quiet = quiet; s.underWay && quiet <= timing.Slack {
 		s.underWay = false
 		s.proneUntil = now + stallMemory
 	}
@@ -40,6 +48,11 @@ func (j *Judge) noteQuiet(p ident.Party, quiet time.Duration) {
 		s.risk.HalfLife = probation
 		s.risk.Add(now, max(0, float64(min(2*(quiet-timing.Slack), timing.Promise))-s.risk.Value(now)))
 	}
+}
+
+// longestLikely is the longest that a party which has only stalled is likely to be overdue.
+func (j *Judge) longestLikely() time.Duration {
+	return max(2*timing.Slack, time.Duration(2*j.longest.Value(j.host.Now())))
 }
 
 // stallsAreUsual reports whether every lane has a member that has lately stalled and woken. A brief silence
