@@ -5,7 +5,11 @@ import (
 	"slices"
 	"sync"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // Hosts is a cluster's files, and the hosts under all its nodes and their forks. Workloads,
@@ -56,3 +60,23 @@ func (h *Hosts) All() []*Node {
 
 // Close kills every process, and waits for that.
 func (h *Hosts) Close() { Kill(h.All()...) }
+
+// NodeSecrets reads the manifest of the cluster in dir, and the secrets with which its nodes open links.
+func NodeSecrets(dir string) (*fixture.Cluster, error) {
+	layout := &dev.Layout{Dir: dir}
+	m, err := manifest.Load(layout.ManifestPath())
+	if err != nil {
+		return nil, err
+	}
+	c := &fixture.Cluster{Manifest: m}
+	var errs []error
+	for _, card := range m.Parties {
+		s, err := secret.LoadParty(layout.SecretPath(ident.Peer{Party: ident.Party(card.Number)}))
+		c.Parties, errs = append(c.Parties, s), append(errs, err)
+	}
+	for _, card := range m.Coordinators {
+		s, err := secret.LoadCoordinator(layout.SecretPath(ident.Peer{Coordinator: card.Number}))
+		c.Coordinators, errs = append(c.Coordinators, s), append(errs, err)
+	}
+	return c, errors.Join(errs...)
+}

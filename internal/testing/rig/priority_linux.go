@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -17,18 +18,23 @@ func niceOf(thread int) int {
 	return 20 - priority
 }
 
-// Favour has this process's threads run ahead of its children's, until the returned function is
+// Favour has this process's threads, and those of some children, run ahead of the other children's, until the returned function is
 // called. It does nothing without the right to.
-func Favour() (end func()) {
+func Favour(children ...int) (end func()) {
 	const leastNice = -20
 	favoured := max(usualNice-lead, leastNice)
-	renice(usualNice, favoured)
-	return func() { renice(favoured, usualNice) }
+	all := func(from, to int) {
+		for _, pid := range append(children, os.Getpid()) {
+			renice(pid, from, to)
+		}
+	}
+	all(usualNice, favoured)
+	return func() { all(favoured, usualNice) }
 }
 
 // renice changes the threads that have one value. Later threads inherit it.
-func renice(from, to int) {
-	threads, _ := os.ReadDir("/proc/self/task")
+func renice(pid, from, to int) {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 	for _, entry := range threads {
 		thread := int(number([]byte(entry.Name())))
 		if niceOf(thread) == from {

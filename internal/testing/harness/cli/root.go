@@ -38,7 +38,7 @@ func Root() *cobra.Command {
 // Main runs the process's arguments. It returns 0 if the checks passed, 1 if
 // they failed, and 2 if they could not be made.
 func Main() int {
-	// Each collection delays the load and the links for a moment, so they should be rare.
+	// Each collection delays the load for a moment, so they should be rare.
 	debug.SetGCPercent(250)
 	// A closed pipe on standard output must not skip the clean-up.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)

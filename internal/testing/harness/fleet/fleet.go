@@ -23,9 +23,7 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/stage"
 	"keelway.example/oncesig/internal/testing/rig"
-	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
-	"keelway.example/oncesig/internal/trust/secret"
 )
 
 const (
@@ -81,7 +79,7 @@ func (f *Fleet) configPath(h *Host, n *Node) string {
 
 // Open reads a directory that Prepare wrote.
 func Open(dir string) (*Fleet, error) {
-	f := &Fleet{dir: dir, cluster: &fixture.Cluster{}}
+	f := &Fleet{dir: dir}
 	text, err := os.ReadFile(filepath.Join(dir, fleetFile))
 	if err != nil {
 		return nil, fmt.Errorf("%w; `oncesig-harness prepare` writes it", err)
@@ -89,20 +87,11 @@ func Open(dir string) (*Fleet, error) {
 	if err := json.Unmarshal(text, f); err != nil || f.Version != formatVersion || slices.Contains(f.Hosts, nil) || len(f.Hosts) == 0 {
 		return nil, errors.Join(fmt.Errorf("%s is not a fleet of version %d", fleetFile, formatVersion), err)
 	}
-	if f.cluster.Manifest, err = manifest.Load(f.layout().ManifestPath()); err != nil {
+	if f.cluster, err = rig.NodeSecrets(f.layout().Dir); err != nil {
 		return nil, err
 	}
 	f.tls, err = rig.Trust(filepath.Join(dir, certFile), filepath.Join(dir, keyFile))
-	errs := []error{err}
-	for _, card := range f.cluster.Manifest.Parties {
-		s, err := secret.LoadParty(f.layout().SecretPath(ident.Peer{Party: ident.Party(card.Number)}))
-		f.cluster.Parties, errs = append(f.cluster.Parties, s), append(errs, err)
-	}
-	for _, card := range f.cluster.Manifest.Coordinators {
-		s, err := secret.LoadCoordinator(f.layout().SecretPath(ident.Peer{Coordinator: card.Number}))
-		f.cluster.Coordinators, errs = append(f.cluster.Coordinators, s), append(errs, err)
-	}
-	return f, errors.Join(errs...)
+	return f, err
 }
 
 func (f *Fleet) host(name string) (*Host, error) {

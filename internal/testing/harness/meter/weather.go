@@ -20,23 +20,22 @@ type Weather struct {
 	SlowestSyncAt float64 `json:"slowest_probe_sync_at_s,omitempty"`
 }
 
-// WatchWeather observes the machine until stop is closed, using a new file at path.
-func WatchWeather(path string, zero time.Time, stop <-chan struct{}) (w Weather, err error) {
+// WatchWeather observes the machine until stop is closed, using a new file at path. harness reads the CPU that the harness has used.
+func WatchWeather(path string, harness func() time.Duration, zero time.Time, stop <-chan struct{}) (w Weather, err error) {
 	probe, err := os.Create(path)
 	if err != nil {
 		return w, err
 	}
 	defer probe.Close()
-	own, _ := rig.UsageOf(os.Getpid())
+	own := harness()
 	before := rig.ReadCoreTimes()
 	for err == nil {
 		select {
 		case <-time.After(Interval / 4):
 		case <-stop:
 			cores := func(used time.Duration) float64 { return float64(used*100/time.Since(zero)) / 100 }
-			now, _ := rig.UsageOf(os.Getpid())
 			after := rig.ReadCoreTimes()
-			w.HarnessCores, w.BusyCores, w.WithheldCores = cores(now.CPU-own.CPU), cores(after.Busy()-before.Busy()), cores(after.Withheld-before.Withheld)
+			w.HarnessCores, w.BusyCores, w.WithheldCores = cores(harness()-own), cores(after.Busy()-before.Busy()), cores(after.Withheld-before.Withheld)
 			return w, nil
 		}
 		began := time.Now()
