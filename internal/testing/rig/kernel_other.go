@@ -20,7 +20,7 @@ func ThreadTime() time.Duration { return 0 }
 func Sleep(d time.Duration) { time.Sleep(d) }
 
 // Favour does nothing outside Linux.
-func Favour(...int) (end func()) { return func() {} }
+func Favour() (end func()) { return func() {} }
 
 func disfavour() {}
 

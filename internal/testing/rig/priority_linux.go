@@ -1,7 +1,6 @@
 package rig
 
 import (
-	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -18,23 +17,18 @@ func niceOf(thread int) int {
 	return 20 - priority
 }
 
-// Favour has this process's threads, and those of some children, run ahead of the other children's, until the returned function is
+// Favour has this process's threads run ahead of its children's, until the returned function is
 // called. It does nothing without the right to.
-func Favour(children ...int) (end func()) {
+func Favour() (end func()) {
 	const leastNice = -20
 	favoured := max(usualNice-lead, leastNice)
-	all := func(from, to int) {
-		for _, pid := range append(children, os.Getpid()) {
-			renice(pid, from, to)
-		}
-	}
-	all(usualNice, favoured)
-	return func() { all(favoured, usualNice) }
+	renice(usualNice, favoured)
+	return func() { renice(favoured, usualNice) }
 }
 
 // renice changes the threads that have one value. Later threads inherit it.
-func renice(pid, from, to int) {
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+func renice(from, to int) {
+	threads, _ := os.ReadDir("/proc/self/task")
 	for _, entry := range threads {
 		thread := int(number([]byte(entry.Name())))
 		if niceOf(thread) == from {

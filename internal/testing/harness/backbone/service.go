@@ -40,6 +40,7 @@ func init() {
 
 func serve() error {
 	debug.SetGCPercent(400)
+	rig.Favour() // a real network takes no turns with the nodes, and has only the work that they give it
 	s := &service{
 		tap:  newTap(os.NewFile(tapFile, "tap"), maxBacklog),
 		ends: map[int]*links.End{}, faults: map[int]*workload.Occurrence{}, callers: map[*packets.Path]Sites{},
