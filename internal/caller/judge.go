@@ -148,6 +148,7 @@ func (l *link) noteWait(wait time.Duration, pong bool) {
 func (m *Machine) excused(l *link) bool { return l.news.Shaken && m.now-l.shakenAt < memory }
 
 // silence is how far a connection's silence is past the limit, and negative if it is not.
+// While machines fail, a prod need be awaited for only a part of that.
 func (m *Machine) silence(conn *Conn) time.Duration {
 	if !conn.owes() {
 		return longAgo

@@ -135,6 +135,24 @@ func TestWhenALoneCallMoves(t *testing.T) {
 	}
 }
 
+// The first coordinator stops answering, and the next then says that parties have failed.
+func TestCallsLeaveAQuietCoordinatorSoonerOnceMachinesHaveFailed(t *testing.T) {
+	for name, c := range map[string]struct{ dead, shaken, leave bool }{
+		"it has died with them":            {true, true, true},
+		"it has died, and nothing says so": {true, false, false},
+		"it waits for other parties":       {false, true, false},
+	} {
+		w := sites(1)
+		home := w.places[0]
+		home.dead, home.takes = c.dead, time.Second
+		first := w.run(margin, rate)[0]
+		w.places[1].news.Shaken = c.shaken
+		if w.run(w.cfg.Failover-margin-tick, rate); first.latest.Number > 1 != c.leave {
+			t.Errorf("%s: the call has had %d tries", name, first.latest.Number)
+		}
+	}
+}
+
 // The first coordinator gets a call in each millisecond, and signs each after 50.
 func TestOnlyTheBulkOfItsAnswersCountsAgainstACoordinator(t *testing.T) {
 	const latency = 50 * ms

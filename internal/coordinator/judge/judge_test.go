@@ -13,7 +13,8 @@ import (
 )
 
 // afterSilence is the state of party 1, once the first few of seven parties have been overdue for a lag.
-func afterSilence(silent ident.Party, lag time.Duration, load admit.Level) State {
+// The longest stall that any has lately had is given.
+func afterSilence(silent ident.Party, lag, stall time.Duration, load admit.Level) State {
 	h := hosttest.New(1)
 	links := presence.NewLinks(h, func(*presence.Link) wire.Beat { return wire.Beat{} })
 	for p := range ident.Party(7) {
@@ -26,6 +27,7 @@ func afterSilence(silent ident.Party, lag time.Duration, load admit.Level) State
 	}
 	h.Advance(lag)
 	j := New(h, links, ident.Cluster{Threshold: 4, Parties: 7})
+	j.longest.Add(h.Now(), float64(stall))
 	j.Listen(load)
 	return j.Lateness(links.All()[:1], ident.PartySet(0).With(1)).State
 }
@@ -35,18 +37,26 @@ func TestWhatASilenceMeans(t *testing.T) {
 		what   string
 		silent ident.Party
 		lag    time.Duration
+		stall  time.Duration
 		load   admit.Level
 		want   State
 	}{
-		{"scheduling", 1, timing.Slack, admit.Calm, Prompt},
-		{"a stall", 1, timing.Silence, admit.Calm, Late},
-		{"a death", 1, timing.Silence + 1, admit.Calm, Silent},
-		{"a queue of this coordinator's making", 1, timing.Silence + 1, admit.Crowded, Late},
-		{"three at once", 3, timing.Slack + 1, admit.Calm, Silent},
-		{"three at once under overload", 3, timing.Silence, admit.Crowded, Late},
-		{"most at once, which is this process's own stall", 5, timing.Silence, admit.Calm, Late},
+		{"scheduling", 1, timing.Slack, timing.Silence, admit.Calm, Prompt},
+		{"a stall", 1, timing.Silence, timing.Silence, admit.Calm, Late},
+		{"a death", 1, timing.Silence + 1, timing.Silence, admit.Calm, Silent},
+		{"a queue of this coordinator's making", 1, timing.Silence + 1, timing.Silence, admit.Crowded, Late},
+		{"three at once", 3, timing.Slack + 1, timing.Silence, admit.Calm, Silent},
+		{"three at once under overload", 3, timing.Silence, timing.Silence, admit.Crowded, Late},
+		{"most at once, which is this process's own stall", 5, timing.Silence, timing.Silence, admit.Calm, Late},
+		{"scheduling, where none stalls", 1, 2 * timing.Slack, 0, admit.Calm, Late},
+		{"a death, where none stalls", 1, 2*timing.Slack + 1, 0, admit.Calm, Silent},
+		{"the same under overload", 1, timing.Silence, 0, admit.Crowded, Late},
+		{"twice the last stall", 1, timing.Heartbeat, timing.Heartbeat / 2, admit.Calm, Late},
+		{"more than that", 1, timing.Heartbeat + 1, timing.Heartbeat / 2, admit.Calm, Silent},
+		{"two that are that together", 2, timing.Heartbeat/2 + 1, timing.Heartbeat / 2, admit.Calm, Silent},
+		{"most, where none stalls", 5, timing.Silence, 0, admit.Calm, Late},
 	} {
-		if got := afterSilence(c.silent, c.lag, c.load); got != c.want {
+		if got := afterSilence(c.silent, c.lag, c.stall, c.load); got != c.want {
 			t.Errorf("%s: the state is %d, not %d", c.what, got, c.want)
 		}
 	}
@@ -114,7 +124,8 @@ func TestWhatCallersAreWarnedOf(t *testing.T) {
 		after            time.Duration
 		shaken, isolated bool
 	}{
-		{"a stall of one", parties(1, 1), timing.Silence, false, false},
+		{"a beat that is a little late", parties(1, 1), timing.Heartbeat / 2, false, false},
+		{"a silence of one, where none stalls", parties(1, 1), timing.Silence, true, false},
 		{"the death of one", parties(1, 1), timing.Promise, true, false},
 		{"the death of three", parties(1, 3), timing.Heartbeat, true, false},
 		{"the same, long after", parties(1, 3), 5 * timing.Promise, false, false},
@@ -124,6 +135,35 @@ func TestWhatCallersAreWarnedOf(t *testing.T) {
 		if c.run(w.after, w.dead, 0); c.Shaken() != w.shaken || c.Isolated() != w.isolated {
 			t.Errorf("%s: shaken is %v, and isolated %v", w.what, c.Shaken(), c.Isolated())
 		}
+	}
+}
+
+func TestOneWrongGuessMakesAJudgePatientForAWhile(t *testing.T) {
+	c := newCell()
+	suspects := func(p ident.Party) bool {
+		c.run(timing.Heartbeat*3/2, parties(p, p), 0)
+		defer c.run(time.Second, 0, 0)
+		return c.Suspicious() || c.Shaken() || !c.Punctual().Has(p)
+	}
+	if first, second := suspects(1), suspects(2); !first || second {
+		t.Errorf("the first stall was suspected: %v; the second: %v", first, second)
+	}
+	if c.run(3*stallHalfLife, 0, 0); !suspects(3) {
+		t.Error("long after the stalls, a death is still noticed late")
+	}
+}
+
+// The beats of a far party go on coming for a while after it has died.
+func TestAPartyIsDoubtedUntilHeardFromSinceAnotherFailed(t *testing.T) {
+	c := newCell()
+	c.run(timing.Heartbeat, parties(1, 1), 0)
+	all := c.links.All()
+	all[1].Distance = 2 * timing.Heartbeat
+	if late := c.Lateness(all[1:5], 0); late.State != Late || c.Prompt() != parties(3, 7) {
+		t.Errorf("the far party's lane is in state %d, and %v are prompt", late.State, c.Prompt())
+	}
+	if late := c.Lateness(all[2:6], 0); late.State != Prompt {
+		t.Errorf("the near parties' lane is in state %d", late.State)
 	}
 }
 

@@ -171,6 +171,29 @@ func TestCallsStayInTimeWhenAnyThreeMachinesLosePower(t *testing.T) {
 	}
 }
 
+// Too few parties are late for an outage, so the coordinators must go by how unusual the silence is.
+func TestCallsStayInTimeWhenOneOrTwoMachinesLosePower(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs clusters under load")
+	}
+	for _, lost := range []ident.PartySet{set(1), set(4), set(6), set(1, 6), set(4, 7)} {
+		t.Run(lost.String(), func(t *testing.T) {
+			t.Parallel()
+			r := play(seedOf(lost), shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
+				e := w.newEstate()
+				around := e.load(time.Second + w.upTo(50*ms))
+				e.cutOff(lost)
+				late, slowest := e.tardy(append(around, e.load(2*promise)...))
+				t.Logf("%v: %d calls were late, and the slowest took %v", lost, late, slowest.Round(ms))
+				w.require(late <= lateAllowed, "%d calls were late, and %d may be", late, lateAllowed)
+			})
+			if r.Err != nil {
+				t.Error(r.Err)
+			}
+		})
+	}
+}
+
 // A machine of each site fails. One packet in a thousand between the sites is lost, which holds its
 // connection up until the kernel's timer. So a call that leaves its site for no gain is often late.
 func TestCallsStayInTimeAfterAFailoverThoughCallersLosePackets(t *testing.T) {
