@@ -55,7 +55,7 @@ type Config struct {
 	// Patience, once it has waited in doubt for half of its time.
 	Patience time.Duration
 	// Failover is the silence, beyond a round trip, after which a coordinator's
-	// calls move to another.
+	// calls move to another. A busy client waits less once another says that parties have failed.
 	Failover time.Duration
 	// Linger is as in StreamConfig.
 	Linger time.Duration

@@ -42,7 +42,7 @@ The JSON column moves a call when the SDK would. A caller that waits [120 ms](..
 
 ### What failed
 
-- **Leaving a silent coordinator sooner.** We expected most from this. A ping after 25 ms of silence, and a move 14 ms later, took the mean from 8.8 to 10.2. Calls reached a standby that did not yet know which parties had died, and flew on a dead lane. Moving early only once a standby said that parties had failed gave 6.8 against 6.8. [The patch](votes-callers-prod.patch) has that form. The SDK still waits 70 ms.
+- **Leaving a silent coordinator sooner.** We expected most from this. A ping after 25 ms of silence, and a move 14 ms later, took the mean from 8.8 to 10.2. Calls reached a standby that did not yet know which parties had died, and flew on a dead lane. Moving early only once a standby said that parties had failed gave 6.8 against 6.8. That form [is now built](unlike-a-stall.md), since coordinators know sooner.
 - **Hedging sooner, by itself,** gained 0.5. A far coordinator learned of the third death a beat after the other two, and until then there was no outage to hedge in.
 - **Quick beats to every coordinator** gave 6.2, against 6.8 for the 20 far links of 49. One site pays nothing for the latter.
 

@@ -23,7 +23,7 @@ func afterSilence(silent ident.Party, lag, stall time.Duration, load admit.Level
 		if p < silent {
 			next = 0
 		}
-		links.Take(links.Find(ident.Peer{Party: p + 1}), &wire.Beat{Sent: 1, Echo: 1, Next: next})
+		links.Take(links.Find(ident.Peer{Party: p + 1}), &wire.Beat{Sent: 1, Echo: 1, Next: next, Ready: true})
 	}
 	h.Advance(lag)
 	j := New(h, links, ident.Cluster{Threshold: 4, Parties: 7})
@@ -95,7 +95,7 @@ func (c *cell) run(length time.Duration, dead, deaf ident.PartySet) {
 				c.echo[p] = sent
 			}
 			if !dead.Has(p) {
-				c.links.Take(l, &wire.Beat{Sent: c.Now(), Echo: c.echo[p], Held: c.Now() - c.echo[p], Next: step})
+				c.links.Take(l, &wire.Beat{Sent: c.Now(), Echo: c.echo[p], Held: c.Now() - c.echo[p], Next: step, Ready: true})
 			}
 		}
 	}
@@ -176,6 +176,19 @@ func TestASilenceCountsAgainstALaneForSomeSeconds(t *testing.T) {
 	}
 	if c.run(6*time.Second, 0, 0); risk(0) > timing.SameCost {
 		t.Errorf("it still has a risk of %v", risk(0))
+	}
+}
+
+// A party opens its links, and then reads its disk.
+func TestTheTimeThatPartiesTakeToStartIsNotHeldAgainstThem(t *testing.T) {
+	c := newCell()
+	for p := range parties(1, 3).All() {
+		c.links.Up(ident.Peer{Party: p})
+	}
+	c.run(timing.Promise, parties(1, 3), 0)
+	c.run(timing.Heartbeat, 0, 0)
+	if risk := c.Forecast(c.links.All()[3:]).Risk; risk != 0 || c.Shaken() || c.longestLikely() > 2*timing.Slack {
+		t.Errorf("their lane has a risk of %v; shaken is %v, and a stall may last %v", risk, c.Shaken(), c.longestLikely())
 	}
 }
 
