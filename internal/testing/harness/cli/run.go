@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/internal/testing/harness/trial"
+	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/packets"
 )
 
@@ -73,6 +75,7 @@ func (f *runFlags) attach(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.path, "path", "", "sign every request at this path, where * is a new number, such as 0/*/tr for bip445")
 	cmd.Flags().IntVar(&f.given.Cells, "cells", 1, "cells, each with seven parties and seven coordinators")
 	cmd.Flags().IntVar(&f.given.Coordinators, "coordinators", 0, "coordinators in all; a workload's c1 stands for every seventh (default seven for each cell)")
+	cmd.Flags().IntVar(&f.given.MachineCores, "machine-cores", 0, "confine each machine's party and coordinator to this many cores, which only the harness shares")
 	cmd.Flags().BoolVar(&f.given.Approver, "approver", false, "make every request need a second approver, and carry its approval")
 	cmd.Flags().BoolVar(&f.given.HarnessFirst, "harness-first", false, "run the harness ahead of the nodes, so that it sends on time when the cores are full (needs root)")
 	cmd.Flags().StringVar((*string)(&f.given.Gateway), "gateway", "", "send JSON through gateways, under request IDs (ids), or as jobs in a file (file) or in the PostgreSQL at this `address`")
@@ -96,7 +99,7 @@ func (f *runFlags) options(cmd *cobra.Command, path string) (trial.Options, erro
 	if err := errors.Join(workloadErr, bindingErr, binaryErr, f.senders.check(), f.out.check(), within("cells", o.Cells, 1, 16)); err != nil {
 		return o, err
 	}
-	if err := within("coordinators", o.Coordinators, 0, 128); err != nil {
+	if err := errors.Join(within("coordinators", o.Coordinators, 0, 128), within("machine-cores", o.MachineCores, 0, runtime.NumCPU()/workload.Parties)); err != nil {
 		return o, err
 	}
 	if err := f.overrides.apply(cmd, o.Workload); err != nil {

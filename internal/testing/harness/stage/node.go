@@ -51,7 +51,9 @@ func (s *Stage) start(n *node) error {
 	if err != nil {
 		return err
 	}
-	if cores := int(s.cfg.Workload.Cluster.PartyCores); cores > 0 && n.Peer.IsParty() {
+	if cores := s.cfg.MachineCores; cores > 0 {
+		argv = rig.Confined(argv, (n.end.Node.Number-1)*cores, cores)
+	} else if cores := int(s.cfg.Workload.Cluster.PartyCores); cores > 0 && n.Peer.IsParty() {
 		skip := int(n.Peer.Cell) * cores
 		if cores%workload.Parties == 0 {
 			cores /= workload.Parties
