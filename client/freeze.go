@@ -269,12 +269,25 @@ func inLivingEpochs[Reply any](c *Client, begin func(*line.Identity) batchTry[Re
 			if earlier[i] == nil {
 				earlier[i] = begin(old)
 			}
-			if reply, err := earlier[i](ctx, api); err == nil {
+			if reply, no := earlier[i](ctx, api); no == nil {
 				return reply, nil
+			} else if errors.Is(line.Explain("", no), ErrRetry) && strings.Contains(no.Error(), service.LacksKey) {
+				err = no
 			}
 		}
 		return reply, err
 	}
+}
+
+// askAboutKeys is unary for a call that reads keys, in whichever epochs its context allows.
+func askAboutKeys[Reply any](ctx context.Context, c *Client, call func(context.Context, pb.SignerClient, *line.Identity) (*Reply, error)) (*Reply, error) {
+	begin := func(as *line.Identity) batchTry[Reply] {
+		return func(ctx context.Context, api pb.SignerClient) (*Reply, error) { return call(ctx, api, as) }
+	}
+	if line.IsToFreeze(ctx) {
+		return unary(ctx, c, inLivingEpochs(c, begin))
+	}
+	return unary(ctx, c, begin(c.cfg.Identity.inner()))
 }
 
 // freezing keeps each target's new mark for as long as that can win. So all the tries are one freeze, and no late one outlasts its thaw.

@@ -132,9 +132,9 @@ func (c *Client) ListKeys(ctx context.Context, group, cursor string, limit int) 
 }
 
 func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest, digest func(ident.ClusterID) ident.Digest) (Page, error) {
-	reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.ListKeysResponse, error) {
+	reply, err := askAboutKeys(ctx, c, func(ctx context.Context, api pb.SignerClient, as *line.Identity) (*pb.ListKeysResponse, error) {
 		var cover line.Covering
-		request.Tags, cover = c.cfg.Identity.inner().Approve(digest)
+		request.Tags, cover = as.Approve(digest)
 		reply, err := api.ListKeys(ctx, request, cover)
 		if err != nil {
 			return nil, err
@@ -143,7 +143,7 @@ func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest, digest f
 			request.Group != nil && slices.ContainsFunc(reply.Keys, func(k *pb.Key) bool { return k.Group != *request.Group }) {
 			return nil, line.ErrOtherKeys
 		}
-		return reply, c.cfg.Identity.inner().Confirm(ctx, api, request.GetGroup(), reply.Keys...)
+		return reply, as.Confirm(ctx, api, request.GetGroup(), reply.Keys...)
 	})
 	if err != nil {
 		return Page{}, err
@@ -195,8 +195,8 @@ func (c *Client) FindKey(ctx context.Context, group, label string) (Key, error) 
 
 // GetKey returns the label and group of a key, or ErrUnknownKey.
 func (c *Client) GetKey(ctx context.Context, id KeyID) (Key, error) {
-	reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
-		tags, cover := c.cfg.Identity.inner().Approve(service.GetKey{ID: ident.Key(id)}.Digest)
+	reply, err := askAboutKeys(ctx, c, func(ctx context.Context, api pb.SignerClient, as *line.Identity) (*pb.Key, error) {
+		tags, cover := as.Approve(service.GetKey{ID: ident.Key(id)}.Digest)
 		request := &pb.GetKeyRequest{Id: id.String(), Tags: tags}
 		reply, err := api.GetKey(ctx, request, cover)
 		if err != nil {
@@ -205,7 +205,7 @@ func (c *Client) GetKey(ctx context.Context, id KeyID) (Key, error) {
 		if reply.Id != request.Id {
 			return nil, line.ErrOtherKeys
 		}
-		return reply, c.cfg.Identity.inner().Confirm(ctx, api, "", &pb.Key{Id: request.Id, Group: reply.Group, Label: reply.Label, Disabled: reply.Disabled})
+		return reply, as.Confirm(ctx, api, "", &pb.Key{Id: request.Id, Group: reply.Group, Label: reply.Label, Disabled: reply.Disabled})
 	})
 	if err != nil {
 		return Key{}, err

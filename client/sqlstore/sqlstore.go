@@ -6,7 +6,7 @@
 // commit, and sees for itself that the synchronous standbys have each one. It cannot tell
 // whether a promoted one was still synchronous. So after any promotion or a restored dump, it refuses jobs
 // until you call [Store.AcceptLoss]. The rows whose job is over 100 bytes long are for that, so neither change nor delete them.
-// It does the same after a snapshot is restored in place, since the parties witness each job's end before it is given.
+// It does the same after a snapshot is restored in place, since the parties witness each request ID before it is sent, and each end before it is given.
 // That adds one such row for each process.
 // On a server with no data_checksums, it keeps each job's name in oncesig_jobs_twins too, so that damage hides none.
 //
@@ -129,8 +129,8 @@ func (s *Store) Swap(ctx context.Context, job string, was client.RequestID, next
 		}
 		state, err = s.swap(ctx, job, was, next)
 	}
-	if parties := durable.PartiesOf(ctx); err == nil && len(state.Signature) > 0 && parties != nil {
-		if err = s.writerFor(parties).settle(ctx, ending{job, state.Signature}); err != nil {
+	if parties := durable.PartiesOf(ctx); err == nil && parties != nil {
+		if err = s.writerFor(parties).settle(ctx, row{job, state}); err != nil {
 			state = client.JobState{}
 		}
 	}

@@ -31,10 +31,11 @@ const (
 	lacks = `EXISTS (SELECT FROM (VALUES ('', ''::bytea, ''::bytea)%s) AS m (writer, number, born) WHERE m.born > oncesig_jobs.digest
 	AND NOT EXISTS (SELECT FROM oncesig_jobs AS w WHERE w.job = m.writer AND w.digest >= m.number))`
 
-	// storeMark fails with outdated unless the table has some jobs' ends, and is all that the writer knew it to be.
+	// storeMark fails with outdated unless the table has some jobs' states or later ones, and is all that the writer knew it to be.
 	storeMark = durable.Begin + `DO $$ BEGIN
 	IF NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + ` AND digest < %s AND NOT %s)
-	OR EXISTS (SELECT FROM (VALUES %s) AS e (job, signature) WHERE NOT EXISTS (SELECT FROM oncesig_jobs AS j WHERE j.job = e.job AND j.signature = e.signature)) THEN
+	OR EXISTS (SELECT FROM (VALUES %s) AS e (job, id, signature) WHERE NOT EXISTS (SELECT FROM oncesig_jobs AS j
+		WHERE j.job = e.job AND e.id = ANY (j.earlier_request_ids || j.request_id) AND e.signature IN ('', j.signature))) THEN
 		RAISE USING ERRCODE = '` + outdated + `', MESSAGE = 'oncesig_jobs has just lost or deleted rows; send the job again';
 	END IF;
 END $$;
@@ -48,68 +49,72 @@ INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES (%s, %s, ''
 // roundLimit is a little more than standbys are waited for.
 const roundLimit = 6 * time.Second
 
-// ending is how a job ended, as one copy of the table had it.
-type ending struct {
+// idleAfter is how long a writer goes by the parties' last word. It is too short for a restore, and long enough for a busy writer never to ask twice.
+const idleAfter = 250 * time.Millisecond
+
+// row is a job's state, as one copy of the table had it.
+type row struct {
 	job string
-	end []byte
+	client.JobState
 }
 
 // writer has the jobs of one client and database witnessed, in rounds that many share.
 type writer struct {
 	*Store
 	parties *durable.Parties
-	rounds  gather.Queue[ending, struct{}]
+	rounds  gather.Queue[row, struct{}]
 
 	// The rest belongs to the round.
-	born  bool
-	key   *mark.Key
-	own   mark.Mark
-	known map[mark.Writer]mark.Mark // the parties' last word, which the table has been seen to have
+	born   bool
+	polled time.Time
+	key    *mark.Key
+	own    mark.Mark
+	known  map[mark.Writer]mark.Mark // the parties' last word, which the table has been seen to have
 }
 
 func (s *Store) writerFor(parties *durable.Parties) *writer {
 	w, found := parties.Writers.Load(s.db)
 	if !found {
 		made := &writer{Store: s, parties: parties}
-		made.rounds = gather.Queue[ending, struct{}]{Serve: made.serve, Rounds: 1, Batch: 1024, Backlog: 1 << 20, Stall: 2 * roundLimit}
+		made.rounds = gather.Queue[row, struct{}]{Serve: made.serve, Rounds: 1, Batch: 1024, Backlog: 1 << 20, Stall: 2 * roundLimit}
 		w, _ = parties.Writers.LoadOrStore(s.db, made)
 	}
 	return w.(*writer)
 }
 
-// settle returns nil once no copy of the table can give the job another end.
-func (w *writer) settle(ctx context.Context, e ending) error {
-	_, err := w.rounds.Do(ctx, "", []ending{e})
+// settle returns nil once no copy of the table that lacks the state can sign or end the job.
+func (w *writer) settle(ctx context.Context, r row) error {
+	_, err := w.rounds.Do(ctx, "", []row{r})
 	if err != nil && ctx.Err() != nil {
-		return errors.Join(&client.Refusal{Code: client.ErrRetry, Message: "the parties have not yet witnessed the job's end"}, err)
+		return errors.Join(&client.Refusal{Code: client.ErrRetry, Message: "the parties have not yet witnessed the job"}, err)
 	}
 	return err
 }
 
-func (w *writer) serve(endings []ending) ([]struct{}, error) {
+func (w *writer) serve(rows []row) ([]struct{}, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), roundLimit)
 	defer cancel()
-	err := w.round(ctx, endings)
+	err := w.round(ctx, rows)
 	if sqlState(err) == outdated {
 		w.born = false
-		err = w.round(ctx, endings)
+		err = w.round(ctx, rows)
 	}
-	return make([]struct{}, len(endings)), err
+	return make([]struct{}, len(rows)), err
 }
 
-func (w *writer) round(ctx context.Context, endings []ending) error {
-	if !w.born {
+func (w *writer) round(ctx context.Context, rows []row) error {
+	if !w.born || time.Since(w.polled) > idleAfter {
 		if err := w.begin(ctx); err != nil {
 			return err
 		}
 	}
-	ends := make([]string, len(endings))
-	for i, e := range endings {
-		ends[i] = "(" + textLiteral(e.job) + ", " + bytesLiteral(e.end) + ")"
+	values := make([]string, len(rows))
+	for i, r := range rows {
+		values[i] = "(" + textLiteral(r.job) + ", " + textLiteral(r.RequestID) + ", " + bytesLiteral(r.Signature) + ")"
 	}
 	w.own.Number++
 	err := w.exec(ctx, fmt.Sprintf(storeMark, numberLiteral(w.own.Time), lacking(w.known),
-		strings.Join(ends, ", "), rowOf(w.own.Writer), numberLiteral(w.own.Number))+commit)
+		strings.Join(values, ", "), rowOf(w.own.Writer), numberLiteral(w.own.Number))+commit)
 	if err != nil {
 		return err
 	}
@@ -121,7 +126,7 @@ func (w *writer) round(ctx context.Context, endings []ending) error {
 	return err
 }
 
-// begin asks the parties first, since a mark in a stale copy would stop the sound one too.
+// begin has a writer that is new or has been idle ask the parties first, since a mark in a stale copy would stop the sound one too.
 func (w *writer) begin(ctx context.Context) error {
 	type birth struct {
 		identity string
@@ -136,9 +141,11 @@ func (w *writer) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.key, w.known = mark.NewKey(born.identity), nil
-	w.own = mark.Mark{Writer: mark.Writer{len(mark.Run{}): mark.ClientSlot}, Time: int64(binary.BigEndian.Uint64(born.time))}
-	rand.Read(w.own.Writer[:len(mark.Run{})])
+	if key := mark.NewKey(born.identity); !w.born || key.Store() != w.key.Store() {
+		w.key, w.known = key, nil
+		w.own = mark.Mark{Writer: mark.Writer{len(mark.Run{}): mark.ClientSlot}, Time: int64(binary.BigEndian.Uint64(born.time))}
+		rand.Read(w.own.Writer[:len(mark.Run{})])
+	}
 	err = w.poll(ctx, nil)
 	w.born = err == nil
 	return err
@@ -159,7 +166,7 @@ func (w *writer) poll(ctx context.Context, own *mark.Signed) error {
 			latest[m.Writer], news = m.Mark, news || !w.known[m.Writer].Reaches(m.Mark)
 		}
 	}
-	if w.known = latest; !news {
+	if w.known, w.polled = latest, time.Now(); !news {
 		return nil
 	}
 	return w.exec(ctx, fmt.Sprintf(spoil, lacking(latest), guard))

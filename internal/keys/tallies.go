@@ -186,7 +186,7 @@ func (k *Holder) predatesRestore(t wire.Tally) bool {
 // mayDeal is an error while labels that have keys may seem free.
 func (k *Holder) mayDeal() error {
 	if k.store.Marked(store.RestoreUnchecked) {
-		return errors.New("no coordinator's note says whether the backup that it was restored from is the latest; restore with --keys (docs/operate/backup.md#restore)")
+		return errors.New("no coordinator's note says whether the backup that it or its replica was restored from is the latest; at this party, restore with --keys (docs/operate/backup.md#restore)")
 	}
 	return k.forgotten(wire.OfKeys)
 }

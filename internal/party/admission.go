@@ -106,7 +106,7 @@ func (p *Party) shut(coordinator ident.Peer) string {
 // muster reports whether the party has all that every coordinator listed, or has waited long enough for that.
 // All that a peer has will do if that is ready, and so has mustered. So only parties that all start together wait.
 func (p *Party) muster() bool {
-	if !p.mustered {
+	if !p.mustered && !p.awaitsCarried() {
 		p.mustered = p.age() >= musterWait || p.hasRead(p.age() < linkWait) ||
 			slices.ContainsFunc(p.links.All(), func(l *presence.Link) bool {
 				return l.Peer.IsParty() && l.Beat.Ready && p.policies.HasAllOf(l.Peer) && !p.freezes.Unheard().Has(l.Peer.Party)

@@ -3,6 +3,8 @@ package party
 import (
 	"bytes"
 	"cmp"
+	"maps"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -27,6 +29,11 @@ type earlier struct {
 	own     *policy.Signed // as last reviewed
 	settled bool
 	heard   [ident.MaxParties + 1][]byte // by party, with a twin's under its own number
+
+	// A party that is away may miss the time when both epochs allow a right. So it also carries what its twins do, if theirs have
+	// ever grown. One that has not has seen no such time, and may only have missed a revocation of its own operator's.
+	grown bool
+	twins map[ident.Cell][]byte // nil for those that have not
 }
 
 // earlierCopies is what earlierFile holds.
@@ -35,6 +42,7 @@ type earlierCopies struct {
 	carried []byte
 	held    [ident.MaxParties][]byte // party p's at index p-1
 	settled bool                     // which files of 0.8.0 lack
+	grown   bool                     // and this too
 }
 
 func (all *earlierCopies) fields(c *codec.Codec) {
@@ -44,6 +52,7 @@ func (all *earlierCopies) fields(c *codec.Codec) {
 		c.Bytes(&all.held[i], wire.MaxMessage)
 	}
 	c.Bool(&all.settled)
+	c.Bool(&all.grown)
 }
 
 // loadEarlier does without what is missing or damaged. With no carried policy, the present one counts as that.
@@ -58,7 +67,8 @@ func (p *Party) loadEarlier() {
 			_ = codec.Decode(text, copies.fields) // the party itself sealed it
 		}
 	}
-	ps.earlier.ended, ps.earlier.settled = copies.ended, copies.settled
+	ps.earlier.ended, ps.earlier.settled, ps.earlier.grown = copies.ended, copies.settled, copies.grown
+	ps.earlier.twins = map[ident.Cell][]byte{}
 	ps.earlier.Revokers, ps.earlier.Carried = policy.Revokers(source.Cluster()), ps.Newest(p.self.Party)
 	if carried, err := policy.ParseCarried(p.cfg.Manifest, p.self.Party, copies.carried); err == nil {
 		ps.earlier.Carried = carried
@@ -104,7 +114,8 @@ func (p *Party) reviewEarlier() {
 		return
 	}
 	e.reviewing = true
-	next, heard, settled := e.Earlier, e.heard, e.settled
+	next, heard, settled, told := e.Earlier, e.heard, e.settled, slices.Collect(maps.Values(e.twins))
+	var grown bool
 	var narrowed *policy.Signed
 	var revoked error
 	was, epoch := e.Carried, p.cfg.Manifest
@@ -112,17 +123,23 @@ func (p *Party) reviewEarlier() {
 		if !settled {
 			narrowed = narrow(next, epoch, own.Party(), &heard)
 		}
+		var twins []*policy.Signed
+		for _, text := range told {
+			if carried, err := policy.ParseCarried(epoch, own.Party(), text); err == nil {
+				twins = append(twins, carried)
+			}
+		}
 		next.Carried = cmp.Or(narrowed, next.Carried)
-		next.Carried = next.Follow(own, source.Threshold)
-		revoked = next.Upheld(own)
+		next.Carried = next.Follow(own, source.Threshold, twins...)
+		grown, revoked = next.Carried.Exceeds(was), next.Upheld(own)
 	}, func() {
 		if e.reviewing = false; e.Carried == was && (e.ended || narrowed != nil) {
-			e.Carried, e.ended = next.Carried, true
+			e.Carried, e.ended, e.grown = next.Carried, true, e.grown || grown
 			if narrowed != nil {
 				e.settled, e.heard = true, [len(e.heard)][]byte{}
-				p.tellCarried(ps.Parties()...)
 			}
-			if !bytes.Equal(was.Bytes(), e.Carried.Bytes()) {
+			if narrowed != nil || !bytes.Equal(was.Bytes(), e.Carried.Bytes()) {
+				p.tellCarried(ps.Parties()...)
 				p.applyEarlier()
 			}
 		}
@@ -157,23 +174,42 @@ func (p *Party) tellCarried(to ...ident.Peer) {
 	e := &p.policies.earlier
 	for _, peer := range to {
 		if e.Carried != nil && e.ended && peer.IsParty() {
-			p.host.Send(peer, &wire.PolicyCopy{Signed: e.Carried.Bytes(), Carried: true})
+			p.host.Send(peer, &wire.PolicyCopy{Signed: e.Carried.Bytes(), Carried: true, Grown: e.grown})
 		}
 	}
 }
 
-func (p *Party) hearCarried(from ident.Peer, carried []byte) {
-	if e := &p.policies.earlier; e.Carried != nil && !e.settled && from.IsParty() && len(carried) <= policy.MaxBytes && !bytes.Equal(carried, e.heard[from.Party]) {
-		e.heard[from.Party] = bytes.Clone(carried)
+func (p *Party) hearCarried(from ident.Peer, m *wire.PolicyCopy) {
+	e, news := &p.policies.earlier, false
+	if e.Carried == nil || !from.IsParty() || len(m.Signed) > policy.MaxBytes {
+		return
+	}
+	if !e.settled && !bytes.Equal(m.Signed, e.heard[from.Party]) {
+		e.heard[from.Party], news = bytes.Clone(m.Signed), true
+	}
+	if from.Party == p.self.Party && from.Cell != p.self.Cell {
+		var carried []byte
+		if m.Grown {
+			carried = bytes.Clone(m.Signed)
+		}
+		e.twins[from.Cell], news = carried, news || !bytes.Equal(carried, e.twins[from.Cell])
+	}
+	if news {
 		p.reviewEarlier()
 	}
+}
+
+// awaitsCarried reports whether a party that has just started may yet learn that the earlier epoch can revoke more.
+func (p *Party) awaitsCarried() bool {
+	e, others := &p.policies.earlier, len(p.Manifest().Cells)-1
+	return e.Carried != nil && others > 0 && (p.age() < musterWait && e.reviewing || p.age() < linkWait && len(e.twins) < others)
 }
 
 func (p *Party) applyEarlier() {
 	ps := &p.policies
 	ps.gate.Store(ps.gate.Load().After(ps.earlier.Earlier))
 	p.keep(&ps.earlier.keeping, earlierFile, func() snapshot {
-		copies := earlierCopies{ended: ps.earlier.ended, settled: ps.earlier.settled}
+		copies := earlierCopies{ended: ps.earlier.ended, settled: ps.earlier.settled, grown: ps.earlier.grown}
 		if ps.earlier.Carried != nil {
 			copies.carried = ps.earlier.Carried.Bytes()
 		}

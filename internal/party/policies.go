@@ -104,9 +104,17 @@ func openPolicy(box *seal.Box, party ident.Party, sealed []byte) ([]byte, error)
 	return box.Open(nil, policyKind, []byte{byte(party)}, sealed)
 }
 
+// OwnerFile is empty, so that no damage makes a data directory pass for another's. Only its box gives that name.
+func OwnerFile(box *seal.Box) string {
+	return fmt.Sprintf("policies/of-%x", box.Seal(nil, "owner v1", nil, nil))
+}
+
 // Foreign reports whether a data directory was written with another box, as of another party, cell or
 // epoch. It goes by the copies of policies, which every party writes when it starts.
 func Foreign(dir fs.FS, box *seal.Box) (foreign bool) {
+	if _, err := fs.Stat(dir, OwnerFile(box)); err == nil {
+		return false
+	}
 	for party := ident.Party(1); party <= ident.MaxParties; party++ {
 		if sealed, err := fs.ReadFile(dir, policyFile(party)); err == nil {
 			if _, err := openPolicy(box, party, sealed); err == nil {

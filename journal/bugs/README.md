@@ -5,13 +5,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 ## Open
 
 - [A finished job gets `retry` while four parties answer, if one cannot sign](finished-job-needs-a-stamp.md)
-- [One job that is sent to a stale copy stops the sound `sqlstore` too](stale-copy-stops-sound-sqlstore.md)
-- [With two cells, a routine restore stops the making of keys](restore-beside-second-cell-makes-no-key.md)
 - [With one dissenting operator, a crashed coordinator's cancels stay in doubt](dissenter-keeps-closed-id-in-doubt.md)
-- [A restored `sqlstore` has a `never_signed` job signed before it notices](restored-sqlstore-signs-before-it-asks.md)
-- [One key of the successor's keeps a whole freeze from the old epoch](one-new-key-keeps-freeze-from-old-epoch.md)
-- [While a successor is down, `keys freeze LABEL` freezes nothing](freeze-by-label-misses-old-epoch.md)
-- [A successor's cell that missed a grant ignores the old epoch's revocation](returning-cell-ignores-old-revocation.md)
 - [With no curve named, one Bitcoin key in 16 gets an Ed25519 child](some-bitcoin-keys-pass-for-ed25519.md)
 - [A job can be `never_signed` though the parties have a signature that no caller was given](never-signed-misses-unwitnessed-id.md)
 - [A cancel that overtakes one stalled signer stays in doubt](cancel-overtakes-a-signer.md)
@@ -193,6 +187,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Jobs (`node/jobs`)
 
+- [One job that is sent to a stale copy stops the sound `sqlstore` too](stale-copy-stops-sound-sqlstore.md)
+- [A restored `sqlstore` has a `never_signed` job signed before it notices](restored-sqlstore-signs-before-it-asks.md)
 - [A network cut stopped a sound `sqlstore` for good](network-cut-stops-sqlstore.md)
 - [A job's approval signed without limit after `never_signed`](approval-signs-after-never-signed.md)
 - [`SignJob` signed again after `sqlstore`'s database went back to a snapshot in place](sqlstore-restored-in-place-signs-again.md)
@@ -288,6 +284,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Freezes (`party/freezes`, `trust/freeze`)
 
+- [One key of the successor's keeps a whole freeze from the old epoch](one-new-key-keeps-freeze-from-old-epoch.md)
+- [While a successor is down, `keys freeze LABEL` freezes nothing](freeze-by-label-misses-old-epoch.md)
 - [A burst of calls about freezes cut a coordinator off from its parties](asking-about-freezes-breaks-links.md)
 - [The audit of a frozen key ended with a thaw](audit-shows-frozen-key-thawed.md)
 - [`backup export` succeeded at a party that lacked the freezes](backup-passes-before-freezes-arrive.md)
@@ -359,6 +357,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Audit (`ops/audit`, `party/journal`)
 
+- [An export that was moved away each time never counted, if each had the same name](export-under-one-name-never-counts.md)
 - [A key's events left out, in silence, that its child was disabled](audit-omits-disabled-child.md)
 - [With one party's exports missing, `audit find` vouched for too late a time](audit-vouches-past-its-exports.md)
 - [`audit find` said "not signed" after a handover that its exports recorded](audit-ignores-handover-that-it-reads.md)
@@ -386,6 +385,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Backups (`keys/backup`)
 
+- [With the notes lost too, a restore outside the lowest cell gave newer labels second keys](restore-in-second-cell-frees-labels.md)
+- [With two cells, a routine restore stops the making of keys](restore-beside-second-cell-makes-no-key.md)
 - [With the coordinators' notes lost too, a restore gave newer labels second keys](unchecked-restore-frees-labels.md)
 - [One export as root left a backup whose restore was not whole](backup-export-by-root-spoils-restore.md)
 - [A dump that was restored with `--data-only` passed for the store](data-only-dump-signs-again.md)
@@ -423,6 +424,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Succession, import and export (`keys/succession`, `keys/importing`, `keys/export`)
 
+- [A successor's cell that missed a grant ignores the old epoch's revocation](returning-cell-ignores-old-revocation.md)
 - [A restart made a coordinator take the outdated successor that it had refused](restart-takes-outdated-successor.md)
 - [`succession finish` could not be repeated once it had destroyed a `--destroy` file](finish-cannot-be-repeated.md)
 - [The refresh's check could not export with a clear secret beside a sealed one](check-cannot-export-clear-and-sealed.md)
@@ -654,6 +656,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Stored signatures and disks (`party/results`, `party/space`, `host/disk`)
 
+- [A party started on another epoch's data directory, and wrote over it](party-overwrites-foreign-directory.md)
 - [The largest policies took a party far past the `memory` that it asked for](largest-policies-pass-partys-memory.md)
 - [A cell that refused its only client for want of room kept getting that client's new IDs](full-cell-keeps-new-ids.md)
 - [One client's refused requests deleted an idle client's signatures](refused-requests-delete-others-signatures.md)

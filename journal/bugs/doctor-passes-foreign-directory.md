@@ -4,7 +4,7 @@
 
 **Cause.** It checked that the directory could be written, and read nothing in it.
 
-**Fix.** It fails if the directory has copies of policies and none opens with this party's secret and cell. The party itself still starts there, as on any damaged disk.
+**Fix.** It fails if the directory has copies of policies and none opens with this party's secret and cell. The party itself [now refuses too](party-overwrites-foreign-directory.md).
 
 **Test.** `TestDoctorKnowsAnotherPartysDataDirectory`.
 

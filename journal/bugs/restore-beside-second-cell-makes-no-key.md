@@ -6,8 +6,8 @@ One party is restored without `--keys`, beside sound notes. With one coordinator
 
 **Cause.** A note keeps one tally for each operator, from whichever cell reports first, and `predatesRestore` refuses a twin's.
 
-**Left to try.** Keep the lowest cell's tally too. A twin's alone will not do, since it may have copied the restored keys.
+**Fix.** A note keeps two tallies of keys for each operator: the lowest cell's, and the highest of the others'. A twin's alone will not do, since it may have copied the restored keys. Preferring the lowest cell only at a tie would fail whenever a twin has more.
 
-**Test.** `test/open/testdata/campaign/restore-beside-second-cell-makes-no-key.mjs`.
+**Test.** `TestKeysAreMadeAfterARestoreThoughTheSecondCellReportedFirst` in `test/e2e`.
 
-State: open
+State: fixed

@@ -6,8 +6,15 @@ A job is cancelled, the snapshot from before is started, and a new process sends
 
 **Cause.** `Swap` asks the parties only for a state that has ended.
 
-**Left to try.** A writer polls before its first swap, and whenever its last poll is old, as a gateway does.
+**Fix.** Every state is witnessed, so a request ID is too, before it is sent.
 
-**Test.** `test/open/testdata/campaign/restored-sqlstore-signs-before-it-asks.mjs`.
+| Rival | Why it lost |
+|---|---|
+| Poll before the first swap, and when the last poll is old | A busy worker that meets a stale copy would still send the job. |
+| Poll at each swap, with no mark | It takes a second kind of round, and saves only a shared commit. A lost request ID would go unnoticed. |
 
-State: open
+**Cost.** A job takes one more commit and one more trip to the parties, which concurrent jobs share. This was counted, and not timed.
+
+**Test.** `TestARestoredSQLStoreSendsNoJobThatWasCancelled` in `test/interop`.
+
+State: fixed

@@ -6,8 +6,16 @@ Both epochs enable a key while the successor's second cell is down, and the old 
 
 **Cause.** `Earlier.Follow` carries a right only if the party sees both epochs allow it at once. The returning cell takes it for its own operators' new grant.
 
-**Left to try.** A party that starts with a newer policy also takes what its twin, or four peers, have carried.
+**Fix.** A party also carries what a twin does, if that twin's carried policy has ever gained a right, and is not of an older version. During a succession, a party that starts gives its twins half a second to say so.
 
-**Test.** `test/open/testdata/campaign/returning-cell-ignores-old-revocation.mjs`.
+| Rival | Why it lost |
+|---|---|
+| Take a twin's word only at a start with a newer policy | It misses a cell that was cut off, and one that missed only the old epoch's grant. |
+| Take every twin's word | A cell that missed a revocation and the new operators' later grant would undo that grant in the other cell. |
+| Take four peers' word too | Four that refuse already stop every lane. |
 
-State: open
+**Cost.** Once both epochs have granted something, a cell that misses a revocation and a later grant by the new operators alone undoes that grant in both cells, and not just in its own. `status` says so, and revoking and granting again mends it. A cell that returns while its twins are down still cannot know.
+
+**Test.** Two cases of `TestASuccessorObeysWhatItsPredecessorRevokesAndNoMore`.
+
+State: fixed

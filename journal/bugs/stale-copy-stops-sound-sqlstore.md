@@ -6,8 +6,10 @@ A worker that has been idle meets a snapshot, and is refused. Back at the sound 
 
 **Cause.** Only a new writer asks the parties before it leaves a mark.
 
-**Left to try.** The same poll as for [the restored store](restored-sqlstore-signs-before-it-asks.md).
+**Fix.** So does one that has not heard from them for 250 ms.
 
-**Test.** `test/open/testdata/campaign/stale-copy-stops-sound-sqlstore.mjs`.
+**Cost.** One read and one trip to the parties, after such a pause. If two copies run at once, a worker that goes to the stale one within 250 ms of its last job can still stop both. Neither gives a wrong answer.
 
-State: open
+**Test.** `TestAnIdleWorkerAtAStaleCopyStopsNoSoundOne` in `test/interop`.
+
+State: fixed

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -21,6 +23,23 @@ func TestDoctorKnowsAnotherPartysDataDirectory(t *testing.T) {
 	c.Must(os.Rename(two.DataDir, one.DataDir))
 	if out, err := c.Run("doctor", "--offline", "--config", one.Config); err == nil || !strings.Contains(out, "not written by party 1") {
 		t.Errorf("%v: %s", err, out)
+	}
+}
+
+func TestNoPartyStartsOnAnotherEpochsDataDirectory(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	old, heir := c.Party(1), next.Party(1)
+	c.Stop(old)
+	next.Stop(heir)
+	c.Must(os.RemoveAll(heir.DataDir))
+	c.Must(os.Symlink(old.DataDir, heir.DataDir))
+	before := read(t, old.DataDir+"/policies/1")
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+	defer cancel()
+	out, _ := exec.CommandContext(ctx, testcluster.Binary(t), "party", "--config", heir.Config).CombinedOutput()
+	if !strings.Contains(string(out), "not written by party 1") || read(t, old.DataDir+"/policies/1") != before {
+		t.Errorf("it was not refused, or wrote there: %s", out)
 	}
 }
 

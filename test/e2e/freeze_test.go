@@ -213,6 +213,52 @@ func TestAFreezeStopsTheOldEpochWhileItsSuccessorIsDown(t *testing.T) {
 	c.tries(c.api, next.Cluster.Cluster.Manifest.FirstCell, c.Keys[0], "", false)
 }
 
+func TestNeitherALabelNorANewKeyKeepsAFreezeFromTheOldEpoch(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate().own()
+	old, err := c.api.CreateKeys(t.Context(), "", []string{"a", "b", "c", "d", "e", "f", "g"}, nil)
+	c.Must(err)
+	next := c.successor(twoOfThree(1)).own()
+	c.handOver(next)
+	c.MoveTo(next.Cluster, c.Coordinators[0])
+	moved, behind := c.Client(c.Coordinators[0]), c.Client(c.Coordinators[1])
+	var made []client.Key
+	c.Await(func() (err error) {
+		made, err = moved.CreateKeys(t.Context(), "", []string{"new"}, nil)
+		return err
+	})
+	next.Kill(next.Parties[:2]...)
+	sdk := func(api *client.Client, key client.Key) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, _ = api.Freeze(ctx, "", client.Target{Key: made[0].ID}, client.Target{Key: key.ID})
+	}
+	command := func(args ...string) { _, _ = c.Run(append([]string{"keys", "freeze", "--timeout", "2s"}, args...)...) }
+	owner, secret := c.sdk(next.ManifestPath()), []string{"--manifest", next.ManifestPath(), "--client", c.ClientPath()}
+	for i, freeze := range []func(client.Key){
+		func(key client.Key) { sdk(moved, key) },
+		func(key client.Key) { sdk(owner, key) },
+		func(key client.Key) { command("new", key.Label) },
+		func(key client.Key) { command(append(secret, "new", key.Label)...) },
+		func(key client.Key) { command(append(secret, key.ID.String())...) },
+		func(key client.Key) {
+			c.postOnce("/v1/freeze", fmt.Sprintf(`{"keys":[{"key":"%v"},{"key":"%v"}]}`, made[0].ID, key.ID), "")
+		},
+		func(key client.Key) {
+			c.postOnce("/v1/freeze", fmt.Sprintf(`{"keys":[{"label":"new"},{"label":%q}]}`, key.Label), "")
+		},
+	} {
+		c.tries(behind, 0, old[i], "", false)
+		c.Await(func() error {
+			freeze(old[i])
+			_, err := behind.SignRequest(t.Context(), client.Request{ID: c.idIn(0, behind), Key: old[i].ID, Message: []byte("pay")})
+			if !errors.Is(err, client.ErrDenied) {
+				return errors.Join(errors.New("key "+old[i].Label+" is not frozen"), err)
+			}
+			return nil
+		})
+	}
+}
+
 func TestFreezesSucceedThroughoutAHandover(t *testing.T) {
 	c := start(t, twoOfThree(1)).separate().own()
 	next, api := c.successor(twoOfThree(1)).own(), c.Client(c.Coordinators[0])

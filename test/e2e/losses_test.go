@@ -97,6 +97,67 @@ func TestNoLabelGetsASecondKeyAfterEveryDiskAndNoteIsLost(t *testing.T) {
 	c.awaitOutput(true, keys[strings.LastIndex(keys[:strings.Index(keys, "\tnewer")], "\n")+1:][:64], 1, "keys", "create", "newer")
 }
 
+func TestNoLabelGetsASecondKeyAfterARestoreInTheSecondCell(t *testing.T) {
+	c := start(t, twoOfThree(2))
+	all, restored, older, latest := slices.Concat(c.Parties, c.Coordinators), c.Parties[3], c.file("older"), c.file("latest")
+	c.backup("export", restored, older, "3 keys")
+	c.does("keys", "create", "newer")
+	c.backup("export", restored, latest, "4 keys")
+	restore := func(backup string) {
+		c.Kill(c.Parties...)
+		for _, p := range c.Parties {
+			c.Wipe(p)
+		}
+		c.does("backup", "restore", "--config", restored.Config, backup)
+	}
+	restore(latest) // beside the notes, this stops nothing
+	c.Start(c.Parties...)
+	c.awaitOutput(true, "newest", 1, "keys", "create", "newest", "--timeout", "3s")
+
+	restore(older)
+	c.giveUpLostKeys()
+	c.Start(c.Parties...)
+	for range 2 { // since the new notes are no evidence either
+		c.Await(func() error {
+			out, err := c.Run("keys", "create", "newer", "--timeout", "3s")
+			if err == nil {
+				t.Fatalf("the label got a second key: %s", out)
+			}
+			if strings.Contains(out, "restore with --keys") {
+				return nil
+			}
+			return err
+		})
+		c.Restart(all...)
+	}
+}
+
+func TestKeysAreMadeAfterARestoreThoughTheSecondCellReportedFirst(t *testing.T) {
+	c := start(t, twoOfThree(2))
+	lowest, backup := c.Parties[:3], c.file("backup")
+	c.backup("export", lowest[0], backup, "3 keys")
+	c.Stop(lowest...)
+	c.giveUpLostKeys()
+	noted := func(tallies int) {
+		for _, n := range c.Coordinators {
+			c.Await(func() error {
+				if text, _ := os.ReadFile(c.keysNote(n)); strings.Count(string(text), "signature") < tallies {
+					return fmt.Errorf("%s has noted only %s", n.Name, text)
+				}
+				return nil
+			})
+		}
+	}
+	noted(3)
+	c.Start(lowest...)
+	noted(6)
+	c.Kill(lowest[0])
+	c.Wipe(lowest[0])
+	c.does("backup", "restore", "--config", lowest[0].Config, backup)
+	c.Start(lowest[0])
+	c.awaitOutput(true, "newer", 1, "keys", "create", "newer", "--timeout", "3s")
+}
+
 func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAKey(t *testing.T) {
 	c := start(t, twoOfThree(1))
 	all, older, latest := slices.Concat(c.Parties, c.Coordinators), c.file("older"), c.file("latest")

@@ -102,6 +102,51 @@ func TestSignJobSignsNoJobAgainAfterASnapshotIsRestoredInPlace(t *testing.T) {
 	}
 }
 
+func TestARestoredSQLStoreSendsNoJobThatWasCancelled(t *testing.T) {
+	t.Parallel()
+	cluster, d := testcluster.Start(t, testcluster.Options{}), startPostgres(t)
+	worker := ownJobs{cluster, cluster.Client(), d.open("postgres", postgresPort)}
+	worker.end("kept", false)
+	d.copyFiles()
+	if end, _ := worker.end("payout", true); string(end) != string(client.NeverSigned) {
+		t.Fatalf("the job ended as %q", end)
+	}
+	d.takeOver()
+	job := client.Job{ID: "payout", Key: cluster.Keys[0].ID, Message: []byte("pay 5"), Approve: func(context.Context, client.Request) ([]byte, error) {
+		t.Error("the job's request is sent")
+		return nil, nil
+	}}
+	heir := cluster.Client()
+	cluster.Await(func() error {
+		if _, err := heir.SignJob(t.Context(), sqlstore.New(worker.db), job); !strings.Contains(fmt.Sprint(err), "AcceptLoss") {
+			return fmt.Errorf("the job is not refused: %w", err)
+		}
+		return nil
+	})
+}
+
+func TestAnIdleWorkerAtAStaleCopyStopsNoSoundOne(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	for _, job := range []string{"kept", "new"} {
+		d := startPostgres(t)
+		db := d.open("postgres", postgresPort)
+		busy, idle := ownJobs{cluster, cluster.Client(), db}, ownJobs{cluster, cluster.Client(), db}
+		idle.end("kept", false)
+		d.copyFiles()
+		first, _ := busy.end("payout", false)
+		d.takeOver()
+		time.Sleep(300 * time.Millisecond) // to be idle
+		if _, refused := idle.end(job, false); !refused {
+			t.Fatalf("the stale copy ended job %q", job)
+		}
+		d.startFrom("data", "", postgresPort)
+		if again, refused := busy.end("payout", false); refused || !bytes.Equal(again, first) {
+			t.Errorf("after job %q, the sound copy is refused", job)
+		}
+	}
+}
+
 func TestMoreProcessesThanThePartiesKeepMarksOfMayFollowEachOther(t *testing.T) {
 	t.Parallel()
 	cluster, d := testcluster.Start(t, testcluster.Options{}), startPostgres(t)
@@ -134,6 +179,25 @@ func TestNoMarkIsMadeInACopyThatLacksItsJob(t *testing.T) {
 		return nil
 	}) == nil {
 		t.Error("the job's end was given")
+	}
+}
+
+func TestNoEndIsGivenFromACopyThatLacksAMarkWhichHasJustCome(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	db := d.open("postgres", postgresPort)
+	var others mark.Heard
+	show := func(own *mark.Signed) mark.Heard {
+		if own == nil {
+			return nil
+		}
+		others = append(others, own.Tagged)
+		return others
+	}
+	d.must(d.swapWith(db, show))
+	d.execute("DELETE FROM oncesig_jobs WHERE job LIKE 'oncesigwriter%'")
+	if err := d.swapWith(db, show); !strings.Contains(fmt.Sprint(err), "AcceptLoss") {
+		t.Errorf("it got %v", err)
 	}
 }
 

@@ -2,6 +2,7 @@ package line
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -90,6 +91,14 @@ func (id *Identity) Earlier() (all []*Identity) {
 	}
 	return all
 }
+
+type toFreeze struct{}
+
+// ToFreeze lets those epochs show a key under a context. Only a freeze may go by that, since they do not know what a successor has disabled.
+func ToFreeze(ctx context.Context) context.Context { return context.WithValue(ctx, toFreeze{}, true) }
+
+// IsToFreeze reports whether a context comes from [ToFreeze].
+func IsToFreeze(ctx context.Context) bool { return ctx.Value(toFreeze{}) != nil }
 
 // ApproveEarlier returns the same tags for each epoch before that one which may still sign.
 func (id *Identity) ApproveEarlier(digest func(ident.ClusterID) ident.Digest) (tags [][]byte) {

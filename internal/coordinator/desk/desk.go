@@ -29,6 +29,8 @@ type Desk struct {
 	AskLowest func(key ident.Key, done func(absent bool))
 	// Facts is what this process knows. Unless it is set, that is what this desk has heard.
 	Facts *facts.Memo
+	// Lowest is the cell that makes keys. Unless it is set, that never changes.
+	Lowest func() ident.Cell
 
 	host     host.Host
 	manifest *manifest.Manifest // for the parties' cards, which no revision changes
@@ -54,6 +56,7 @@ func New(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
 		Clients: admit.Roll{}, Facts: new(facts.Memo), ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
 	}
 	d.Alive, d.unasked = d.linked, map[ident.Key]*Search{}
+	d.Lowest = func() ident.Cell { return m.Cells[0].Number }
 	d.debts, d.began = map[ident.Peer]*debt{}, h.Now()
 	return d
 }

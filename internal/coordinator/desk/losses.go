@@ -140,7 +140,7 @@ func (d *Desk) NoteTallies(from ident.Peer, own wire.Tallies) {
 			x.runs = max(x.runs, t.Count)
 		}
 		if t.Cell, t.Party = from.Cell, from.Party; t.Of < wire.TallyKinds && !x.owes[t.Of] {
-			if d.Facts.Raise(d.cluster.ID, t, d.comparison) && t.Of == wire.OfKeys {
+			if d.Facts.Raise(d.cluster.ID, d.Lowest(), t, d.comparison) && t.Of == wire.OfKeys {
 				d.followForks()
 			}
 			continue

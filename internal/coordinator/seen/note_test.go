@@ -59,10 +59,10 @@ func TestWhatIsSyncedIsThereAtTheNextStart(t *testing.T) {
 	must(t, err)
 	n, id := keep(t, path), c.Manifest.Cluster().ID
 	n.Facts.AddFiles([]*manifest.Manifest{c.Manifest, next.Manifest}, c.Policies[1:])
-	n.Facts.Raise(id, wire.Tally{Party: ident.MaxParties, Count: math.MaxUint64}, facts.Comparison{}) // a liar
+	n.Facts.Raise(id, 0, wire.Tally{Party: ident.MaxParties, Count: math.MaxUint64}, facts.Comparison{}) // a liar
 	for count := range byte(3) {
 		tally := wire.Tally{Cell: 2, Party: 1, Count: uint64(count) + 1, Last: ident.Digest{count}, Signature: [64]byte{1}}
-		n.Facts.Raise(id, tally, facts.Comparison{})
+		n.Facts.Raise(id, 0, tally, facts.Comparison{})
 		must(t, n.Facts.RecallFreezes(freezing(count)))
 		must(t, n.Sync(t.Context()))
 		again := load(t, path)

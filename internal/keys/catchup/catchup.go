@@ -106,6 +106,7 @@ type Copier struct {
 	refilled  bool // it has copied all from a twin that is whole
 	waiting   bool // it has copied all from a whole peer, but one of the two has a lock
 	relaying  bool // it has copied all from a restored twin, and says so to its peers
+	doubted   bool // it has taken on the doubt about that restore
 	newcomer  bool // it started with no keys, and has not been usable since
 	rebuilt   bool // it began without every key, and has not yet been whole with every run settled
 	noting    bool // the mark that says so is being written
@@ -317,7 +318,8 @@ func (c *Copier) catalog(l store.Listing) *wire.Catalog {
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Full: c.full(), Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(), Whole: c.Whole(),
 		Founder: c.founding(), Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.store.Total(), Tied: c.store.Tied(),
-		Stable: c.store.Bookmark(), Locked: c.store.Locked(), Locks: c.store.LocksDigest(), Waiting: c.waiting, Informed: c.Informed(),
+		Unchecked: c.store.Marked(store.RestoreUnchecked),
+		Stable:    c.store.Bookmark(), Locked: c.store.Locked(), Locks: c.store.LocksDigest(), Waiting: c.waiting, Informed: c.Informed(),
 	}}
 	for _, lot := range l.Lots {
 		m.Entries = append(m.Entries, lot.CatalogEntry)

@@ -41,6 +41,7 @@ func (c *Copier) reviewWhole() {
 	}
 	since, is := c.manifest.KeyCell(c.self.Cell)
 	c.reviewRebuilt()
+	c.reviewUnchecked()
 	c.waiting = false
 	may := is && !c.noting && !c.store.Marked(store.RestoreUnfinished)
 	if may && c.store.WholeAt() < c.manifest.Revision && (c.store.WholeAt() >= max(since, 1) || c.founded() || c.copiedAll(since)) {
@@ -69,6 +70,25 @@ func (c *Copier) reviewRebuilt() {
 		c.store.Mark(store.Rebuilt, func(err error) {
 			if c.noting = false; err != nil {
 				c.host.Log().Warn("cannot write a mark; after a restart, listings may leave out a key until every party is up", "file", string(store.Rebuilt), "err", err)
+			}
+		})
+	}
+}
+
+// reviewUnchecked passes the doubt about a restore from any other cell to the one that makes keys, since only that one is sure to be
+// shown its own tallies. It takes the doubt before it has copied any, so that it signs for none that a new note could show it again.
+func (c *Copier) reviewUnchecked() {
+	doubts := func(s *source) bool {
+		return c.isTwin(s) && s.state != nil && s.state.Unchecked && c.manifest.Cell(s.peer.Cell) != nil
+	}
+	switch marked := c.store.Marked(store.RestoreUnchecked); {
+	case marked && !c.Makes() && c.twinIn(c.Maker(), c.wholeNow):
+		c.store.Unmark(store.RestoreUnchecked)
+	case !marked && !c.doubted && c.Makes() && c.store.WholeAt() == 0 && slices.ContainsFunc(c.sources, doubts):
+		c.doubted, c.noting = true, true
+		c.store.Mark(store.RestoreUnchecked, func(err error) {
+			if c.noting = false; err != nil {
+				c.host.Log().Warn("cannot write a mark; restart no party of this cell until keys can be made", "file", string(store.RestoreUnchecked), "err", err)
 			}
 		})
 	}

@@ -222,8 +222,12 @@ func TestAnExportBesideTheJournalCountsOnlyOnceItHasLeft(t *testing.T) {
 	first := export("first", journal.Mark{})
 	export("second", journal.Mark{})
 	must(0, os.Remove(filepath.Join(dir, "first")))
-	export("third", first)
+	third := export("third", first)
 	export("fourth", first)
+	for range 2 { // under one name
+		must(0, os.Remove(filepath.Join(dir, "third")))
+		third = export("third", third)
+	}
 }
 
 func TestExportsOfAJournalThatIsBeingWrittenMissNothing(t *testing.T) {

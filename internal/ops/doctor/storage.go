@@ -66,11 +66,11 @@ func (e *exam) disk(cfg *config.Party) {
 	e.room(cfg, used, slowest)
 }
 
-// contents refuses a data directory that the party could not read, and would take for a damaged one of its own.
+// contents refuses a data directory that the party would.
 func (e *exam) contents(cfg *config.Party, self *secret.Party) {
 	if party.Foreign(os.DirFS(cfg.DataDir), seal.NewBox(self.Sealing(), self.Number, cfg.Cell)) {
 		e.add(Fail, "data", fmt.Sprintf("%s was not written by party %d in cell %d with this secret, or is badly damaged", cfg.DataDir, self.Number, cfg.Cell),
-			"check data_dir, cell and secret: a party that starts there writes over what it cannot read")
+			"check data_dir, cell and secret: the party does not start there")
 	}
 }
 

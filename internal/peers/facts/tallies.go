@@ -95,11 +95,14 @@ func (m *Memo) Noted(epoch *manifest.Manifest) wire.Noted {
 }
 
 // Raise takes a tally in the place of its operator's lower ones. Its party must have met those of some comparison.
-func (m *Memo) Raise(epoch ident.ClusterID, t wire.Tally, met Comparison) (risen bool) {
+// Those of the keys in the cell that makes them stand apart, since only its own can show a restored party that a note is from before.
+func (m *Memo) Raise(epoch ident.ClusterID, maker ident.Cell, t wire.Tally, met Comparison) (risen bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	e := m.of(epoch)
-	alike := func(held wire.Tally) bool { return held.Of == t.Of && held.Party == t.Party }
+	alike := func(held wire.Tally) bool {
+		return held.Of == t.Of && held.Party == t.Party && (t.Of != wire.OfKeys || (held.Cell == maker) == (t.Cell == maker))
+	}
 	stands := func(held wire.Tally) bool {
 		order := cmp.Or(cmp.Compare(held.Count, t.Count), cmp.Compare(held.Keys, t.Keys))
 		return alike(held) && (order > 0 || order == 0 && held.Signature != wire.Tally{}.Signature)

@@ -257,9 +257,11 @@ type KeyState struct {
 	// How a cell that is not whole may become so (rule 32).
 	Founder  bool // it started with the mark of a new epoch
 	Restored bool // its operator has restored a whole backup to it
-	Refilled bool // it has copied all from a twin that is whole
-	Locked   bool // it has stored a run that it does not list, for want of the certificate
-	Waiting  bool // it would be whole but for such a run
+	// Unchecked says that nothing has shown that backup to be the latest.
+	Unchecked bool
+	Refilled  bool // it has copied all from a twin that is whole
+	Locked    bool // it has stored a run that it does not list, for want of the certificate
+	Waiting   bool // it would be whole but for such a run
 
 	Locks ident.Digest // hash of those runs' IDs; zero unless Locked
 
@@ -299,6 +301,7 @@ func (s *KeyState) fields(c *codec.Codec) {
 	c.Bool(&s.Informed)
 	c.Bool(&s.Founder)
 	c.Bool(&s.Restored)
+	c.Bool(&s.Unchecked)
 	c.Bool(&s.Refilled)
 	if c.Bool(&s.Locked); s.Locked {
 		c.Fixed(s.Locks[:])

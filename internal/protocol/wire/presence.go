@@ -119,8 +119,8 @@ type PolicyCopy struct {
 	Signed []byte
 	// Echo is a Listing's, in place of a policy. It waits behind the copies that were sent before it.
 	Echo uint64
-	// Carried says that Signed is the sender's policy.Earlier.Carried, for which nobody asks.
-	Carried bool
+	// Carried says that Signed is the sender's policy.Earlier.Carried, for which nobody asks, and Grown that it has ever gained a right.
+	Carried, Grown bool
 }
 
 // Type implements Message.
@@ -132,6 +132,7 @@ func (m *PolicyCopy) Fields(c *codec.Codec) {
 	c.Bytes(&m.Signed, MaxMessage)
 	codec.Uint(c, &m.Echo)
 	c.Bool(&m.Carried)
+	c.Bool(&m.Grown)
 }
 
 // StatusQuery asks a party how it is.

@@ -212,10 +212,14 @@ func TestASuccessorObeysWhatItsPredecessorRevokesAndNoMore(t *testing.T) {
 		"they cannot enable what they never disabled": forgotten + "enable first; rest; denies first c1; signs second c1",
 		"one new grant hides no later revocation": "revoke first c1; revoke second c1; succeed; handover c1; install c1; rest; enable second; rest;" +
 			"allow first; rest; signs first c1; revoke first c2; rest; denies first c1; signs second c1",
-		"one new grant stops no other":           "revoke second c1;" + moved + "enable second; revoke first c1; rest; enable first; rest; signs first c1",
-		"a new cell keeps their grant":           granted + "grow; rest; rest; stop e2.1; rest; rest; signs first c1; start e2; rest; retire; rest; signs first c1",
-		"a new disk keeps their grant":           granted + "wipe e2.1.1; start e2; rest; stop e2.1.2; rest; signs first c1",
-		"a new cell hides no revocation":         forgotten + "grow; rest; rest; stop e2.1; rest; rest; denies first c1",
+		"one new grant stops no other":   "revoke second c1;" + moved + "enable second; revoke first c1; rest; enable first; rest; signs first c1",
+		"a new cell keeps their grant":   granted + "grow; rest; rest; stop e2.1; rest; rest; signs first c1; start e2; rest; retire; rest; signs first c1",
+		"a new disk keeps their grant":   granted + "wipe e2.1.1; start e2; rest; stop e2.1.2; rest; signs first c1",
+		"a new cell hides no revocation": forgotten + "grow; rest; rest; stop e2.1; rest; rest; denies first c1",
+		"a cell that missed a grant obeys its revocation": "revoke first c1;" + moved + "grow; rest; rest; stop e2.2; allow first; rest; signs first c1;" +
+			"revoke first c2; rest; denies first c1; start e2; rest; rest; stop e2.1; rest; rest; denies first c1",
+		"a cell that missed their grant undoes it in no other": moved + "grow; rest; rest; stop e2.2; revoke first c1; rest; enable first; rest;" +
+			"start e2; rest; rest; stop e2.2; rest; rest; signs first c1",
 		"their disks keep it":                    forgotten + "stop all; wipe c1,c2; start e2,c1; rest; denies first c1",
 		"a new disk gets it from the peers":      forgotten + "stop all; wipe c1,c2,e2.1.1,e2.1.2; start e2,c1; rest; stop e2.1.3; rest; denies first c1",
 		"no retirement ends it":                  forgotten + "retire; rest; denies first c1; obey; rest; retire; rest; denies first c1",

@@ -29,13 +29,20 @@ func (e *Earlier) revokes(forbids func(*Signed) bool) bool {
 	return against > 0 && against >= e.Revokers && (e.Carried == nil || !forbids(e.Carried))
 }
 
-// Follow returns Carried after a change of any policy, right by right. It takes t of the earlier epoch's to allow something. It is slow.
-func (e Earlier) Follow(own *Signed, t int) *Signed {
-	next := own.within(slices.Concat(slices.Repeat([]*Signed{e.Carried}, t), e.Held), t)
+// Follow returns Carried after a change of any policy, right by right. It takes t of the earlier epoch's to allow
+// something, or a twin that has carried it and is not behind, since that may have seen them do so. It is slow.
+func (e Earlier) Follow(own *Signed, t int, twins ...*Signed) *Signed {
+	carried := append(slices.DeleteFunc(twins, func(s *Signed) bool { return s.version < own.version }), e.Carried)
+	next := own.within(slices.Concat(slices.Repeat(carried, t), e.Held), t)
 	if next == nil {
 		return e.Carried
 	}
 	return next
+}
+
+// Exceeds reports whether the policy allows something that another forbids. It is slow.
+func (s *Signed) Exceeds(other *Signed) bool {
+	return Earlier{Held: []*Signed{other}, Revokers: 1}.Upheld(s) != nil
 }
 
 // Narrow returns Carried less the rights that so many of some others' lack, or nil if there are none. It is slow.
@@ -44,7 +51,7 @@ func (e Earlier) Narrow(others []*Signed, lacking int) *Signed {
 		return nil
 	}
 	next := e.Carried.within(slices.Clone(others), len(others)-lacking+1)
-	if next == nil || (Earlier{Held: []*Signed{next}, Revokers: 1}).Upheld(e.Carried) == nil {
+	if next == nil || !e.Carried.Exceeds(next) {
 		return nil
 	}
 	return next

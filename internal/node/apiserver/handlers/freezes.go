@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,16 +20,42 @@ import (
 
 // Freeze implements pb.SignerServer.
 func (a *API) Freeze(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
-	return a.changeFreezes(ctx, r, false)
+	if no := chargeForTargets(admission.PassOf(ctx), r); no != nil {
+		return nil, no
+	}
+	return a.freezeOrHalve(ctx, r)
+}
+
+// freezeOrHalve lets no key that is in doubt keep the rest of a bearer's call from being frozen. The refusal does not say which key it is.
+func (a *API) freezeOrHalve(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
+	reply, err := a.changeFreezes(ctx, r, false)
+	if err != nil && refusal.Of(err).Has(service.Retry) && lacksKey(err) && len(r.Tags) == 0 && len(r.Keys) > 1 {
+		for half := range slices.Chunk(r.Keys, (len(r.Keys)+1)/2) {
+			if ctx.Err() == nil && time.Since(service.Began(ctx)) < service.FreezePatience {
+				_, _ = a.freezeOrHalve(ctx, &pb.FreezeRequest{Group: r.Group, Reason: r.Reason, Keys: half}) // the call gets its retry anyway
+			}
+		}
+	}
+	return reply, err
+}
+
+func lacksKey(err error) bool {
+	return refusal.Of(err).Has(service.UnknownKey) || strings.Contains(err.Error(), service.LacksKey)
 }
 
 // Thaw implements pb.SignerServer.
 func (a *API) Thaw(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
+	if no := chargeForTargets(admission.PassOf(ctx), r); no != nil {
+		return nil, no
+	}
 	return a.changeFreezes(ctx, r, true)
 }
 
 // GetFreezes implements pb.SignerServer.
 func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreezesResponse, error) {
+	if no := chargeForTargets(admission.PassOf(ctx), r); no != nil {
+		return nil, no
+	}
 	q, err := a.targetsOf(ctx, r, false)
 	if err != nil {
 		return nil, err
@@ -134,16 +161,20 @@ func askLiving[Request keyRequest, Reply any](ctx context.Context, a *API, r Req
 ) (Reply, error) {
 	epochs := a.manifest.Load().keysOf(admission.PassOf(ctx).Client).Signing()
 	reply, err := askIn(ctx, a, epochs[0], r, tags, call)
-	if len(tags) > 0 && a.stillSigning() == nil && a.signer.Ready() { // or a client could choose the epoch whose policies judge it
+	if len(tags) > 0 && !a.mayLackSuccessor() { // or a client could choose the epoch whose policies judge it
 		return reply, err
 	}
 	for i := 1; i < len(epochs) && err != nil && refusal.Of(err).Has(service.Retry); i++ {
-		if reply, err := askIn(ctx, a, epochs[i], r, tags, call); err == nil {
+		if reply, no := askIn(ctx, a, epochs[i], r, tags, call); no == nil {
 			return reply, nil
+		} else if lacksKey(no) {
+			err = refusal.New(service.Retry, "the old epoch "+service.LacksKey+"s that the call names, and too few parties of its successor answer")
 		}
 	}
 	return reply, err
 }
+
+func (a *API) mayLackSuccessor() bool { return a.stillSigning() != nil || !a.signer.Ready() }
 
 // vouchersFor gives none to a bearer, which trusts its gateway.
 func vouchersFor(r *pb.FreezeRequest, all *freeze.Signatures) (vouchers []*pb.Voucher) {
@@ -207,12 +238,9 @@ func chargeForTargets(p *admission.Pass, r *pb.FreezeRequest) *refusal.Refusal {
 	return cmp.Or(p.Charge(1), p.Work(len(r.Keys)*itemCost))
 }
 
-// targetsOf charges for a call about freezes, and reads it.
+// targetsOf reads a call about freezes.
 func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest, takesReason bool) (q freeze.Query, _ error) {
 	p := admission.PassOf(ctx)
-	if no := chargeForTargets(p, r); no != nil {
-		return q, no
-	}
 	if r.Reason != nil && !takesReason {
 		return q, refusal.Invalid("reason", "goes only with a freeze")
 	}
@@ -259,8 +287,12 @@ func (a *API) findTargets(ctx context.Context, r *pb.FreezeRequest, q *freeze.Qu
 	}
 	findings, err := askLiving(ctx, a, search, nil, func(ctx context.Context, search service.FindKeys, by service.Approval) ([]service.Finding, error) {
 		findings, err := a.keys.FindAll(ctx, search, by)
-		if i := slices.IndexFunc(findings, func(f service.Finding) bool { return f.Refusal != nil }); i >= 0 {
-			return nil, findings[i].Refusal
+		for _, f := range findings {
+			if no := f.Refusal; no != nil && no.Code == service.Retry {
+				return nil, &service.Refusal{Code: service.Retry, Message: "this cell " + service.LacksKey + "s that the call names: " + no.Message}
+			} else if no != nil {
+				return nil, no
+			}
 		}
 		return findings, err
 	})

@@ -7,7 +7,6 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
-	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/approval"
@@ -84,23 +83,6 @@ func (a *API) findInEither(ctx context.Context, r service.FindKeys, earlier, new
 		}
 	}
 	return found, nil
-}
-
-// readKey is askKeys for one key. For a token, an epoch that still gets the new IDs shows the key if its successor cannot answer.
-func readKey[Request keyRequest](ctx context.Context, a *API, r Request, tags []byte,
-	read func(context.Context, Request, service.Approval) (service.KeyInfo, error),
-) (service.KeyInfo, error) {
-	p := admission.PassOf(ctx)
-	o := &onBehalf{a, p.Client, p.Tagger}
-	return askKeys(ctx, a, r, tags, func(ctx context.Context, r Request, newest service.Approval) (service.KeyInfo, error) {
-		key, err := read(ctx, r, newest)
-		if epoch := a.stillSigning(); err != nil && epoch != nil && o.tagger != nil && refusal.Of(err).Has(service.Retry) {
-			if key, err := read(ctx, r, o.approve(r, epoch)); err == nil {
-				return key, nil
-			}
-		}
-		return key, err
-	})
 }
 
 // stillSigning is the epoch that gets new IDs, or nil if that is the newest.

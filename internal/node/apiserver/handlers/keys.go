@@ -25,7 +25,8 @@ func requestsIn(r keyRequest) int {
 	return 1
 }
 
-// askKeys charges a caller for its call about keys, and makes it.
+// askKeys charges a caller for its call about keys, and makes it. An earlier epoch shows
+// one key while its successor is down, so that an owner can find what to freeze.
 func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Request, tags []byte,
 	call func(context.Context, Request, service.Approval) (Reply, error),
 ) (none Reply, _ error) {
@@ -37,6 +38,12 @@ func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Reque
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, service.Deadline(ctx))
 		defer cancel()
+	}
+	switch any(r).(type) {
+	case service.GetKey, service.FindKey, service.VouchKeys:
+		if a.mayLackSuccessor() {
+			return askLiving(ctx, a, r, tags, call)
+		}
 	}
 	return askPaid(ctx, a, r, tags, call)
 }
@@ -119,7 +126,7 @@ func (a *API) listKeys(ctx context.Context, r *pb.ListKeysRequest, paid bool) (*
 
 func (a *API) findKey(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
 	request := service.FindKey{Group: groupOf(admission.PassOf(ctx).Caller, r.Group), Label: pb.Label(*r.Label)}
-	key, err := readKey(ctx, a, request, r.Tags, a.keys.Find)
+	key, err := askKeys(ctx, a, request, r.Tags, a.keys.Find)
 	if err == nil {
 		return &pb.ListKeysResponse{Keys: a.keysOf(key)}, nil
 	}
@@ -152,7 +159,7 @@ func (a *API) GetKey(ctx context.Context, r *pb.GetKeyRequest) (*pb.Key, error) 
 	if err := pb.CheckAddress(r.GetPath()); err != nil {
 		return nil, refusal.Invalid("path", "%v", err)
 	}
-	key, err := readKey(ctx, a, service.GetKey{ID: id, Path: path}, r.Tags, a.keys.Get)
+	key, err := askKeys(ctx, a, service.GetKey{ID: id, Path: path}, r.Tags, a.keys.Get)
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func (a forTransit) Create(ctx context.Context, name string) (ident.Key, error) 
 }
 
 func (a forTransit) Read(ctx context.Context, name string) (ident.Key, error) {
-	key, err := readKey(ctx, a.API, service.FindKey{Group: defaultGroup(ctx), Label: pb.Label(name)}, nil, a.keys.Find)
+	key, err := askKeys(ctx, a.API, service.FindKey{Group: defaultGroup(ctx), Label: pb.Label(name)}, nil, a.keys.Find)
 	if err != nil {
 		return ident.Key{}, refusal.Of(err).Cause()
 	}

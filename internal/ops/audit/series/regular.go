@@ -83,7 +83,7 @@ func Acknowledge(src audit.Source, x audit.Exported, file string, series Name, a
 		return err
 	}
 	if earlier, ours := strings.CutPrefix(rest, string(series)+"\n"); ours {
-		if _, err := os.Lstat(earlier); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Lstat(earlier); !errors.Is(err, fs.ErrNotExist) && earlier != file { // no export replaces another
 			return ErrSameDevice
 		}
 		if err := write(path, mark, string(series)); err != nil {

@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/caller/line"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/retire"
 )
@@ -30,6 +32,11 @@ func newKeysFreezeCmd() *cobra.Command {
 		func(c *client.Client, ctx context.Context, group string, targets ...client.Target) (int, error) {
 			return c.FreezeFor(ctx, reason, group, targets...)
 		})
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cmd.SetContext(line.ToFreeze(cmd.Context()))
+		return run(cmd, args)
+	}
 	cmd.Flags().StringVar(&reason, "reason", "", "why, in up to 128 bytes of `TEXT` that every client of the group may read")
 	return cmd
 }
@@ -103,12 +110,8 @@ func onTargets(cmd *cobra.Command, do func(c *client.Client, group string, targe
 		add := func(key client.Key) {
 			byGroup[key.Group] = append(byGroup[key.Group], client.Target{Key: key.ID, Path: path.String()})
 		}
-		for _, arg := range args {
-			key, err := command.FindKey(cmd.Context(), c, *group, arg)
-			if err != nil {
-				return err
-			}
-			add(key)
+		if err = findEach(cmd.Context(), c, *group, args, add); err != nil && !errors.Is(err, client.ErrRetry) {
+			return err
 		}
 		if err := readKeys(*list, *group, add); err != nil {
 			return fmt.Errorf("--keys: %w", err)
@@ -119,6 +122,29 @@ func onTargets(cmd *cobra.Command, do func(c *client.Client, group string, targe
 		return err
 	}
 	return cmd
+}
+
+// laterFind is the time for each key once one has got a retry.
+const laterFind = 3 * time.Second
+
+// findEach goes on after a retry, since the keys that only a successor has must not keep the others signing while it is down.
+func findEach(ctx context.Context, c *client.Client, group string, args []string, add func(client.Key)) (retry error) {
+	for _, arg := range args {
+		within, cancel := ctx, func() {}
+		if retry != nil {
+			within, cancel = context.WithTimeout(ctx, laterFind)
+		}
+		key, err := command.FindKey(within, c, group, arg)
+		switch cancel(); {
+		case err == nil:
+			add(key)
+		case errors.Is(err, client.ErrRetry):
+			retry = cmp.Or(retry, err)
+		default:
+			return err
+		}
+	}
+	return retry
 }
 
 func readKeys(path, group string, add func(client.Key)) error {

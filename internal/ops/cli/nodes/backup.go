@@ -87,7 +87,7 @@ func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (
 	case err != nil:
 	case known != nil:
 		err = d.Erase(string(store.RestoreUnchecked))
-	case o.Cell == o.Manifest.Cells[0].Number: // only that one makes keys, and is sure to be shown its own tallies
+	default:
 		err = store.RestoreUnchecked.Put(d)
 	}
 	return report, err
