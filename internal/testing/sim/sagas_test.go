@@ -216,7 +216,7 @@ func TestASuccessorObeysWhatItsPredecessorRevokesAndNoMore(t *testing.T) {
 		"a new cell keeps their grant":   granted + "grow; rest; rest; stop e2.1; rest; rest; signs first c1; start e2; rest; retire; rest; signs first c1",
 		"a new disk keeps their grant":   granted + "wipe e2.1.1; start e2; rest; stop e2.1.2; rest; signs first c1",
 		"a new cell hides no revocation": forgotten + "grow; rest; rest; stop e2.1; rest; rest; denies first c1",
-		"a cell that missed a grant obeys its revocation": "revoke first c1;" + moved + "grow; rest; rest; stop e2.2; allow first; rest; signs first c1;" +
+		"a cell that missed a grant obeys its revocation": "revoke first c1; succeed; handover c1; install c1; rest; grow; rest; rest; stop e2.2; allow first; rest; signs first c1;" +
 			"revoke first c2; rest; denies first c1; start e2; rest; rest; stop e2.1; rest; rest; denies first c1",
 		"a cell that missed their grant undoes it in no other": moved + "grow; rest; rest; stop e2.2; revoke first c1; rest; enable first; rest;" +
 			"start e2; rest; rest; stop e2.2; rest; rest; signs first c1",
