@@ -8,6 +8,6 @@
 
 **Cost.** If every copy is damaged before this release first starts, the operator must delete them.
 
-**Test.** `TestNoPartyStartsOnAnotherEpochsDataDirectory` in `test/e2e`.
+**Test.** `TestNoPartyStartsOnAnotherEpochsDataDirectory` in `test/e2e`. The host in `TestNothingOfSigningCrossesEpochs` now makes that file, so the party still meets all of an old disk.
 
 State: fixed

@@ -14,11 +14,14 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/ops/retire"
+	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 var (
@@ -175,6 +178,12 @@ func TestNothingOfSigningCrossesEpochs(t *testing.T) {
 		next.Restore(p, c.Snapshot(c.Parties[i]))
 		// The party may have moved its mark to the disk that has just been replaced.
 		c.Must(os.WriteFile(filepath.Join(p.DataDir, "first-start"), nil, 0o600))
+		// Its host passes that disk off as its own.
+		var cfg config.Party
+		c.Must(config.Load(p.Config, &cfg))
+		self, err := secret.LoadParty(cfg.Secret)
+		c.Must(err)
+		c.Must(os.WriteFile(filepath.Join(p.DataDir, party.OwnerFile(seal.NewBox(self.Sealing(), self.Number, cfg.Cell))), nil, 0o600))
 	}
 	next.Start(next.Parties...)
 	for _, p := range next.Parties {
