@@ -170,6 +170,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Meet a failover with all threads, an open window and parity](failover-backlog.md)
 - [Where most parties stall, allow each 48 ms](usual-stalls.md)
 - [A standby must speak before calls move to it](unproven-standbys.md)
+- [A silence is judged by the stalls before it](unlike-a-stall.md)
 - [Refill and copying slow down while batches are delayed](recovery-gives-way.md)
 - [Many coordinators share a handful's leases, rest, and take turns](many-coordinators.md)
 - [An idle gateway dozes](quiet-gateways.md)
