@@ -2,7 +2,7 @@
 // waits for the load's garbage collector or for a checker's lock.
 //
 // That process writes every message to one tap, at the moment when package links shows it. So the
-// observer sees all of them later, in the order in which they happened. If it cannot, the run fails.
+// checkers see all of them later, in the order in which they happened. If they cannot, the run fails.
 package backbone
 
 import (
@@ -90,10 +90,10 @@ func (b *Backbone) must(method string, request, reply any) {
 	}
 }
 
-// Open makes the links of the cluster in dir. The observer is called on one goroutine, and is told of the delivery only of receipts.
-func (b *Backbone) Open(dir string, observer links.Observer) error {
+// Open makes the links of the cluster in dir.
+func (b *Backbone) Open(dir string, checkers Checkers) error {
 	b.reading.Go(func() {
-		if err := b.replay.run(b.tap, observer); err != nil {
+		if err := b.replay.run(b.tap, checkers); err != nil {
 			b.trouble(err)
 		}
 		b.tap.Close()
@@ -101,7 +101,7 @@ func (b *Backbone) Open(dir string, observer links.Observer) error {
 	return b.call("Open", dir, nil)
 }
 
-// Observed is when the message that the observer now has in hand passed. Only the observer may ask.
+// Observed is when a message passed. It is for calls from Follow and Delivered.
 func (b *Backbone) Observed() time.Time { return b.replay.at }
 
 // CallerPath lays a path for callers, and returns the address that leads over it to loopback.
@@ -142,7 +142,7 @@ func (b *Backbone) Carried() (total links.Carried) {
 	return total
 }
 
-// Close returns once the observer has seen everything. It may be called again.
+// Close returns once the checkers have seen everything. It may be called again.
 func (b *Backbone) Close() {
 	b.closing.Do(func() {
 		b.calls.Close()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -14,14 +15,26 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/workload"
 )
 
-type record []string
-
-func (r *record) Sent(from, to ident.Peer, message []byte) {
-	*r = append(*r, fmt.Sprintf("sent %#v %#v %s", from, to, message))
+// notes is a set of checkers.
+type notes struct {
+	followed []string
+	mu       sync.Mutex
+	searched []string
 }
 
-func (r *record) Delivered(from, to ident.Peer, message []byte) {
-	*r = append(*r, fmt.Sprintf("delivered %#v %#v %s", from, to, message))
+func (n *notes) Follow(from, to ident.Peer, message []byte) {
+	n.followed = append(n.followed, fmt.Sprintf("sent %#v %#v %s", from, to, message))
+}
+
+func (n *notes) Delivered(from, to ident.Peer, message []byte) {
+	n.followed = append(n.followed, fmt.Sprintf("delivered %#v %#v %s", from, to, message))
+}
+
+func (n *notes) Search(from, to ident.Peer, message []byte) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.searched = append(n.searched, fmt.Sprintf("%#v %#v %s", from, to, message))
+	slices.Sort(n.searched)
 }
 
 var (
@@ -30,14 +43,16 @@ var (
 )
 
 // fill adds messages of many sizes while nobody reads, and then returns what was written.
-func fill(t *testing.T, limit int) (written []byte, want record) {
+func fill(t *testing.T, limit int) (written []byte, want *notes) {
+	want = new(notes)
 	from, to := io.Pipe()
 	tap := newTap(to, limit)
 	for _, size := range []int{1, pageSize - 100, 200, 3 * pageSize, 5} {
-		message := bytes.Repeat([]byte{'a' + byte(len(want))}, size)
+		message := bytes.Repeat([]byte{'a' + byte(len(want.searched))}, size)
 		tap.add(sent, party, coordinator, message)
 		tap.add(delivered, coordinator, party, message[:1])
-		want.Sent(party, coordinator, message)
+		want.Follow(party, coordinator, message)
+		want.Search(party, coordinator, message)
 		want.Delivered(coordinator, party, message[:1])
 	}
 	go func() { to.CloseWithError(tap.close()) }()
@@ -50,24 +65,24 @@ func fill(t *testing.T, limit int) (written []byte, want record) {
 
 func TestATapKeepsEveryMessageInOrderWithoutWaitingForItsReader(t *testing.T) {
 	written, want := fill(t, maxBacklog)
-	var got record
-	if err := new(replay).run(bytes.NewReader(written), &got); err != nil || !slices.Equal(got, want) {
-		t.Fatalf("got %d messages of %d, and %v", len(got), len(want), err)
+	var got notes
+	if err := new(replay).run(bytes.NewReader(written), &got); err != nil || !slices.Equal(got.followed, want.followed) || !slices.Equal(got.searched, want.searched) {
+		t.Fatalf("got %d messages of %d, and %v", len(got.followed), len(want.followed), err)
 	}
 }
 
 func TestATapThatOverflowsSkipsNothingAndFails(t *testing.T) {
 	written, want := fill(t, 2*pageSize)
-	var got record
-	if err := new(replay).run(bytes.NewReader(written), &got); !errors.Is(err, errOverflowed) || !slices.Equal(got, want[:6]) {
-		t.Fatalf("got %d messages, and %v", len(got), err)
+	var got notes
+	if err := new(replay).run(bytes.NewReader(written), &got); !errors.Is(err, errOverflowed) || !slices.Equal(got.followed, want.followed[:6]) {
+		t.Fatalf("got %d messages, and %v", len(got.followed), err)
 	}
 }
 
 func TestATapThatIsCutShortFails(t *testing.T) {
 	written, _ := fill(t, maxBacklog)
 	for _, length := range []int{0, headerSize, headerSize + 1, len(written) - headerSize, len(written) - 1} {
-		if new(replay).run(bytes.NewReader(written[:length]), new(record)) == nil {
+		if new(replay).run(bytes.NewReader(written[:length]), new(notes)) == nil {
 			t.Errorf("%d bytes of %d passed for all", length, len(written))
 		}
 	}
@@ -86,7 +101,7 @@ func TestTheDeathOfTheLinksIsTrouble(t *testing.T) {
 		var troubles []error
 		b, err := Start(&workload.Workload{}, func(err error) { troubles = append(troubles, err) })
 		if err == nil {
-			err = b.Open(layout.Dir, new(record))
+			err = b.Open(layout.Dir, new(notes))
 		}
 		if err == nil && dies {
 			err = b.cmd.Process.Kill()

@@ -1,17 +1,12 @@
 package backbone
 
 import (
-	"bufio"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/testing/harness/links"
 )
 
 const (
@@ -117,39 +112,5 @@ func peerOf(b []byte) ident.Peer {
 	return ident.Peer{
 		Cell: ident.Cell(binary.LittleEndian.Uint16(b)), Coordinator: binary.LittleEndian.Uint16(b[2:]),
 		Party: ident.Party(b[4]), Incarnation: ident.Incarnation(b[5:]),
-	}
-}
-
-var errOverflowed = errors.New("the checkers fell too far behind the links, and have not seen all the traffic")
-
-// replay reads a tap.
-type replay struct {
-	at time.Time // of the record in hand
-}
-
-// run returns nil only if the observer has seen all that was added.
-func (r *replay) run(tap io.Reader, observer links.Observer) error {
-	source, header, message := bufio.NewReaderSize(tap, pageSize), make([]byte, headerSize), []byte(nil)
-	for {
-		_, err := io.ReadFull(source, header)
-		if err == nil {
-			size := int(binary.LittleEndian.Uint32(header[headerSize-4:]))
-			message = slices.Grow(message[:0], size)[:size]
-			_, err = io.ReadFull(source, message)
-		}
-		if err != nil {
-			return fmt.Errorf("the links' tap was lost, and the checkers have not seen all the traffic: %w", err)
-		}
-		r.at = time.Unix(0, int64(binary.LittleEndian.Uint64(header[1:])))
-		switch from, to := peerOf(header[9:]), peerOf(header[9+peerSize:]); kind(header[0]) {
-		case sent:
-			observer.Sent(from, to, message)
-		case delivered:
-			observer.Delivered(from, to, message)
-		case ended:
-			return nil
-		default:
-			return errOverflowed
-		}
 	}
 }
