@@ -54,7 +54,7 @@ func TestTranscriptsThatEveryPartyHasLostRaiseAnAlarm(t *testing.T) {
 		disks = append(disks, without(x.disk.Snapshot(), transcriptDir, pendingDir))
 	}
 	disks[2] = without(disks[2], "keys/shares")
-	n.killAll(parties) // which would cut the logs of shares short
+	n.killAll(parties)
 	for i, x := range parties {
 		x.disk = disks[i]
 	}

@@ -139,6 +139,12 @@ func TestWhatADeadProcessLeftUnsyncedIsSyncedBeforeItCounts(t *testing.T) {
 			n.restartOn(x, d)
 		}
 		n.create("a")
+		for _, x := range n.parties() {
+			d := x.disk.Snapshot()
+			if d.LoseUnsynced(nil); !slices.Equal(must(d.List(transcriptDir)), must(x.disk.List(transcriptDir))) {
+				t.Errorf("a power loss would cost %v its transcripts", x.peer)
+			}
+		}
 		n.checkSettled(keys)
 	})
 }

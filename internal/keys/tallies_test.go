@@ -149,6 +149,9 @@ func TestAPartyThatRebuildsItsSharesDeniesNoKey(t *testing.T) {
 		n.beat()
 		all := n.parties()
 		n.killAll(all)
+		for _, x := range all {
+			x.disk = without(x.disk, "keys/shares")
+		}
 		n.meddle = func(p *packet) bool {
 			if m, is := p.m.(*wire.KeyAnswer); is && slices.Contains(m.Each, wire.KeyFailed) {
 				t.Errorf("seed %d: %v says that it lacks keys", seed, p.from.peer)
