@@ -97,7 +97,7 @@ func TestRefillKeepsUpAndLeavesTheCoresMostlyFree(t *testing.T) {
 		for _, stock := range []int{0, target} {
 			least, due, spare := model(c.cores, c.rate, c.cost, stock, true)
 			needed := c.rate / block * c.cost.Seconds()
-			if least <= 0 || due > needed+0.2 || spare < 0.09 || spare > 0.13 {
+			if least <= 0 || due > needed+0.2 || spare < 0.25 || spare > 0.35 {
 				t.Errorf("%+v from a stock of %d: %d at hand, %.2f cores for the load and %.2f for the rest", c, stock, least, due, spare)
 			}
 		}
@@ -134,9 +134,24 @@ func TestALaneGetsMoreCoresOnlyIfItsCoordinatorsWouldWait(t *testing.T) {
 	}
 }
 
+func TestSpareWorkIsGentleJustAfterLanesHaveFormed(t *testing.T) {
+	const took = 10 * ms
+	p := Pacer{Cores: 4, Target: target}
+	for _, c := range []struct {
+		at    time.Duration
+		lanes int
+		want  time.Duration
+	}{{0, 1, 8 * took}, {settling, 1, 2 * took}, {2 * settling, 20, 8 * took}, {3 * settling, 1, 2 * took}} {
+		o, _ := p.Next(c.at, &State{Lanes: make([]Lane, c.lanes), ReserveShort: true, Serving: true})
+		if rest := p.Done(c.at+took, o, 0); rest != c.want {
+			t.Errorf("at %v, with %d lanes, it rests for %v", c.at, c.lanes, rest)
+		}
+	}
+}
+
 func TestSpareWorkGivesWayToBatchesThatWait(t *testing.T) {
 	const took = 10 * ms
-	for delay, want := range map[time.Duration]time.Duration{0: 8 * took, noticeable: 17 * took, time.Hour: 71 * took} {
+	for delay, want := range map[time.Duration]time.Duration{0: 2 * took, noticeable: 5 * took, time.Hour: 23 * took} {
 		p := Pacer{Cores: 4, Target: target}
 		o, _ := p.Next(0, &State{ReserveShort: true, Serving: true})
 		rest := p.Done(took, o, delay)
