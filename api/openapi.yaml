@@ -672,7 +672,7 @@ components:
           format: byte
           type: string
         next_mark:
-          description: For a bearer's freeze, the next_mark that GetFreezes gave, for every target or none. All its tries are then one freeze, which a thaw ends for good. It gets id_conflict once it is thawed, or a later one is made.
+          description: For a bearer's freeze, the next_mark that GetFreezes gave, for every target or none. All its tries are then one freeze, which a thaw ends for good. It gets id_conflict once it is thawed, or a later one is made. In the first target of GetFreezes, zeros let an old epoch answer while its successor is down. That may lack a thaw.
           format: byte
           type: string
         path:

@@ -118,7 +118,7 @@ func (c *Client) statesOf(ctx context.Context, group string, targets []Target) (
 	seen := map[freeze.Target]shown{}
 	return seen, eachQuery(ctx, c, group, targets, func(q freeze.Query) batchTry[[]shown] {
 		return func(ctx context.Context, api pb.SignerClient) (*[]shown, error) {
-			now, _, err := freezeStates(ctx, api, c.cfg.Identity.inner(), q)
+			now, _, err := freezeStates(ctx, api, c.cfg.Identity.inner(), q, false)
 			return &now, err
 		}
 	}, func(q freeze.Query, now *[]shown) {
@@ -296,7 +296,7 @@ func freezing(id *line.Identity, q freeze.Query, reason string) batchTry[pb.Free
 	mustRead := true
 	return func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
 		if mustRead {
-			now, next, err := freezeStates(ctx, api, id, q)
+			now, next, err := freezeStates(ctx, api, id, q, true)
 			if err != nil {
 				return nil, err
 			}
@@ -360,8 +360,11 @@ func freezeRequest(id *line.Identity, q freeze.Query, digest func(ident.ClusterI
 }
 
 // freezeStates also gives a fresh mark for each target. With a token those are the gateway's, or none if it is older than they are.
-func freezeStates(ctx context.Context, api pb.SignerClient, id *line.Identity, q freeze.Query) (all []shown, next []freeze.Mark, _ error) {
+func freezeStates(ctx context.Context, api pb.SignerClient, id *line.Identity, q freeze.Query, toFreeze bool) (all []shown, next []freeze.Mark, _ error) {
 	request, cover := freezeRequest(id, q, q.Digest)
+	if toFreeze { // so an earlier epoch may answer
+		request.Keys[0].NextMark = new(freeze.Mark)[:]
+	}
 	reply, err := api.GetFreezes(ctx, request, cover)
 	if err != nil {
 		return nil, nil, err

@@ -194,11 +194,12 @@ func TestAFreezeStopsTheOldEpochWhileItsSuccessorIsDown(t *testing.T) {
 		if _, err := owner.Freeze(ctx, "", client.Target{Key: c.Keys[1].ID}); err == nil {
 			t.Fatal("a freeze succeeds without the successor")
 		}
-		if frozen, err := c.api.Frozen(t.Context(), "", client.Target{Key: c.Keys[1].ID}); err != nil || !frozen[0] {
-			return fmt.Errorf("frozen is %v: %w", frozen, err)
+		if got := c.postOnce("/v1/frozen", `{"keys": [{"label": "key-2", "next_mark": "AAAAAAAAAAAAAAAA"}]}`, ""); !strings.Contains(string(got), `"frozen":true`) {
+			return errors.New(string(got))
 		}
 		return nil
 	})
+	c.postOnce("/v1/frozen", firstKeyAt(""), `"retry"`) // since the successor may have thawed it
 	for i, key := range c.Keys {
 		c.tries(c.api, 0, key, "", i < 2)
 	}

@@ -3061,6 +3061,7 @@ type FreezeTarget struct {
 	Mark []byte `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	// For a bearer's freeze, the next_mark that GetFreezes gave, for every target or none. All its tries are then
 	// one freeze, which a thaw ends for good. It gets id_conflict once it is thawed, or a later one is made.
+	// In the first target of GetFreezes, zeros let an old epoch answer while its successor is down. That may lack a thaw.
 	NextMark      []byte `protobuf:"bytes,5,opt,name=next_mark,json=nextMark,proto3" json:"next_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

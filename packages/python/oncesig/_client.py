@@ -232,7 +232,8 @@ class Client:
 
         def send(span: Span, some: list[Target]) -> None:
             if some[0] not in marked:
-                states = self._states(span, some, group)
+                # Zeros for a next mark let an old epoch answer while its successor is down.
+                states = self._states(span, some, group, next_mark="A" * 16)
                 marked.update({t: _fields(t, next_mark=state.text("next_mark")) for t, state in states.items()})
             try:
                 self._freezes(span, "/v1/freeze", "marks", [marked[t] for t in some], group, reason)
@@ -269,8 +270,8 @@ class Client:
         _each_batch(span, batches, lambda span, some: states.update(self._states(span, some, group)))
         return states
 
-    def _states(self, span: Span, some: list[Target], group: str | None) -> dict[Target, Reply]:
-        reply = self._freezes(span, "/v1/frozen", "states", list(map(_fields, some)), group)
+    def _states(self, span: Span, some: list[Target], group: str | None, **mark: str) -> dict[Target, Reply]:
+        reply = self._freezes(span, "/v1/frozen", "states", [_fields(some[0], **mark), *map(_fields, some[1:])], group)
         return dict(zip(some, reply.parts("states"), strict=True))
 
     def _freezes(

@@ -222,7 +222,7 @@ export class Client {
     // Every try has the same new marks, so that no late one outlasts a thaw.
     const marked = new Map<Target[], object[]>();
     await eachBatch(span, targetBatches(named(targets)), async (some) => {
-      const keys = marked.get(some) ?? (await this.#states(some, group, span)).map((state, i) => ({ ...some[i], next_mark: state.text("next_mark") }));
+      const keys = marked.get(some) ?? (await this.#states(toFreeze(some), group, span)).map((state, i) => ({ ...some[i], next_mark: state.text("next_mark") }));
       marked.set(some, keys);
       await this.#freezes("/v1/freeze", "marks", { keys, group, reason }, span).catch((error: unknown) => {
         if (!(error instanceof IdConflict)) throw error;
@@ -330,6 +330,9 @@ function named(targets: readonly Target[]): Target[] {
   if (targets.length === 0) throw failure("invalid", "no key was given", "keys");
   return targets.map(({ key, path }) => ({ key: keyBytes(key).toString("hex"), path: path === undefined ? path : pathText(path).toString() }));
 }
+
+// Zeros for a next mark let an old epoch answer while its successor is down.
+const toFreeze = ([first, ...rest]: Target[]) => [{ ...first, next_mark: "AAAAAAAAAAAAAAAA" }, ...rest];
 
 const nameOf = ({ key, path = "" }: Target) => key + path;
 

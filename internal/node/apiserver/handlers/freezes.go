@@ -60,12 +60,16 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 	if err != nil {
 		return nil, err
 	}
+	ask := askPaid[freeze.Query, service.Shown]
+	if len(r.Tags) > 0 || len(r.Keys[0].NextMark) > 0 { // an earlier epoch may lack a thaw, so its word is only for a freeze to build on
+		ask = askLiving
+	}
 	var meanwhile errgroup.Group
 	frozenAbove := map[freeze.Target]string{} // with their reasons
 	if len(r.Tags) == 0 {
 		meanwhile.Go(func() error {
 			for some := range slices.Chunk(freeze.Above(a.binding, q.Targets...), freeze.MaxItems) {
-				theirs, err := askLiving(ctx, a, freeze.Query{Group: q.Group, Targets: some}, nil, a.freezer.States)
+				theirs, err := ask(ctx, a, freeze.Query{Group: q.Group, Targets: some}, nil, a.freezer.States)
 				if err != nil {
 					return err
 				}
@@ -78,7 +82,7 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 			return nil
 		})
 	}
-	shown, err := askLiving(ctx, a, q, r.Tags, a.freezer.States)
+	shown, err := ask(ctx, a, q, r.Tags, a.freezer.States)
 	if err := cmp.Or(err, meanwhile.Wait()); err != nil {
 		return nil, err
 	}
