@@ -20,11 +20,10 @@ Calls due over 105 ms before the fault escape it, and the site sends 8.6 calls i
 
 ## The changes
 
-- **Suspicion.** The judge remembers the longest stall that has ended, which halves in ten seconds. Parties are silent once their latenesses add up to twice that, and 24 ms at least. One wrong guess therefore makes it patient, and on a host that stalls it behaves as before.
+- **Suspicion.** The judge remembers the longest stall that has ended, which halves in ten seconds. Parties are silent once their latenesses add up to twice that, and 24 ms at least. One wrong guess therefore makes it patient, and on a host that stalls it behaves as before. So does a new judge, for its first ten seconds.
 - **Proof.** Machines fail together, and a far one's beats go on coming after its death. So a suspicious coordinator hedges only onto parties that it has heard from *since* the first missed beat should have left. That also ends the wait for the third party's timeout.
 - **Spares.** A party without that proof is no spare seat. Otherwise the ballot declared a dead one, needed three votes in place of two, and crossed to the far site again.
 - **The SDK** pings a busy coordinator that falters. If another then says that parties have failed, the calls move once that ping is 14 ms overdue.
-- **Parties** check and sign a backlog's batches outside their step, which was 60 to 100% busy for 80 ms.
 
 Late calls in the simulator, scaled to the peak, as the mean of eight seeds. Each row adds to those above it.
 
@@ -34,11 +33,9 @@ Late calls in the simulator, scaled to the peak, as the mean of eight seeds. Eac
 | Suspicion and proof | 268 | 256 | 316 | 388 | 20 |
 | Spares, and the SDK | 164 | 172 | 300 | 384 | 20 |
 
-The simulator charges nothing for a step, so it cannot show the last change. In one real trace each, the middle party's step was 73 to 99% busy for 40 ms before it, and 18 to 74% after.
-
 ## The price
 
-- On a quiet host, the first stall of 24 ms or more has one lane's calls signed twice.
+- On a quiet host, the first stall of 24 ms or more has one lane's calls signed twice, and the far site's take a longer way. A wrong guess is not as cheap as we thought: with a judge that began impatient, twenty seeds of `jitter` kept 99.53% on average, against 99.67%. That case begins too soon after the start to show this now.
 - Such a hedge may declare only its lane. If a member then dies within the vote, its IDs are in doubt until it returns, as after any hedge that is short of time.
 
 ## Not built
@@ -48,6 +45,7 @@ The simulator charges nothing for a step, so it cannot show the last change. In 
 | Two late parties are an outage, with no proof | The far site would pick a lane with the third two times in three, by count |
 | Hedge on all three lanes that may live | It triples the backlog to gain 11 ms |
 | Seats count the votes for whole proposals themselves | It saves a trip of 50 ms for about 170 calls in a failure, and changes the vote |
+| Parties check a backlog outside their step ([patch](unlike-a-stall-offload.patch)) | In one real trace each, the middle party's step fell from 73-99% busy to 18-74%, and the host was too noisy to show more. The simulator's `three-cut-off` lost 0.2%. |
 | Huge pages for the heap, so that a killed process closes its sockets sooner | 700 MB took 40 and 56 ms to free, and 10 and 42 ms with them. But single page faults then took 47 and 63 ms. |
 
 Tests: `TestCallsStayInTimeWhenOneOrTwoMachinesLosePower` in `internal/testing/sim`, `TestWhatASilenceMeans` and `TestAPartyIsDoubtedUntilHeardFromSinceAnotherFailed` in `judge`, and `TestCallsLeaveAQuietCoordinatorSoonerOnceMachinesHaveFailed` in `caller`.

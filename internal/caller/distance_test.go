@@ -73,7 +73,7 @@ func TestNewsThatCrossesAPingDoesNotMakeACoordinatorSeemNear(t *testing.T) {
 			w.places[0].dead = true
 		},
 	} {
-		for delay := ms; delay < 2*trip; delay += 10 * ms {
+		for delay := ms; delay < 2*trip; delay += 2 * ms {
 			w := newModel(1, ms, ms, trip)
 			far := w.places[2]
 			beforeNews(w)

@@ -27,7 +27,7 @@ func afterSilence(silent ident.Party, lag, stall time.Duration, load admit.Level
 	}
 	h.Advance(lag)
 	j := New(h, links, ident.Cluster{Threshold: 4, Parties: 7})
-	j.longest.Add(h.Now(), float64(stall))
+	j.longest.Add(h.Now(), float64(stall-timing.Silence))
 	j.Listen(load)
 	return j.Lateness(links.All()[:1], ident.PartySet(0).With(1)).State
 }
@@ -48,6 +48,7 @@ func TestWhatASilenceMeans(t *testing.T) {
 		{"three at once", 3, timing.Slack + 1, timing.Silence, admit.Calm, Silent},
 		{"three at once under overload", 3, timing.Silence, timing.Silence, admit.Crowded, Late},
 		{"most at once, which is this process's own stall", 5, timing.Silence, timing.Silence, admit.Calm, Late},
+		{"two, before anything is known of stalls", 2, timing.Silence, timing.Silence, admit.Calm, Late},
 		{"scheduling, where none stalls", 1, 2 * timing.Slack, 0, admit.Calm, Late},
 		{"a death, where none stalls", 1, 2*timing.Slack + 1, 0, admit.Calm, Silent},
 		{"the same under overload", 1, timing.Silence, 0, admit.Crowded, Late},
@@ -76,7 +77,7 @@ func newCell() *cell {
 		links.Up(ident.Peer{Party: p + 1})
 	}
 	c := &cell{Host: h, Judge: New(h, links, ident.Cluster{Threshold: 4, Parties: 7})}
-	c.run(time.Second, 0, 0)
+	c.run(4*stallHalfLife, 0, 0)
 	return c
 }
 

@@ -181,6 +181,7 @@ func TestCallsStayInTimeWhenOneOrTwoMachinesLosePower(t *testing.T) {
 			t.Parallel()
 			r := play(seedOf(lost), shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
 				e := w.newEstate()
+				w.run(30 * time.Second) // with no stall
 				around := e.load(time.Second + w.upTo(50*ms))
 				e.cutOff(lost)
 				late, slowest := e.tardy(append(around, e.load(2*promise)...))
