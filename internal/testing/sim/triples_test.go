@@ -176,7 +176,8 @@ func TestCallsStayInTimeWhenOneOrTwoMachinesLosePower(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs clusters under load")
 	}
-	for _, lost := range []ident.PartySet{set(1), set(4), set(6), set(1, 6), set(4, 7)} {
+	// Without machine 6, half the far site's calls must move, and all cross to the large site twice. So those have only the workloads' bar.
+	for lost, allowed := range map[ident.PartySet]int{set(1): 0, set(4): lateAllowed, set(4, 7): lateAllowed, set(6): lateAllowedIfBusy, set(1, 6): lateAllowedIfBusy} {
 		t.Run(lost.String(), func(t *testing.T) {
 			t.Parallel()
 			r := play(seedOf(lost), shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
@@ -186,7 +187,7 @@ func TestCallsStayInTimeWhenOneOrTwoMachinesLosePower(t *testing.T) {
 				e.cutOff(lost)
 				late, slowest := e.tardy(append(around, e.load(2*promise)...))
 				t.Logf("%v: %d calls were late, and the slowest took %v", lost, late, slowest.Round(ms))
-				w.require(late <= lateAllowed, "%d calls were late, and %d may be", late, lateAllowed)
+				w.require(late <= allowed, "%d calls were late, and %d may be", late, allowed)
 			})
 			if r.Err != nil {
 				t.Error(r.Err)
