@@ -13,12 +13,8 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 )
 
-const (
-	// keptDescriptors are for links to parties (42 for each cell, and some hundreds if UDP is shut), files and the admin listener.
-	keptDescriptors = 1024
-	// maxGarbage is how far the heap may grow between collections, unless half of it is more.
-	maxGarbage = 512 << 20
-)
+// keptDescriptors are for links to parties (42 for each cell, and some hundreds if UDP is shut), files and the admin listener.
+const keptDescriptors = 1024
 
 // coordinatorLimits sizes a coordinator, and its configuration, to the machine.
 func coordinatorLimits(cfg *config.Node) (limits apiserver.Limits, err error) {
@@ -39,16 +35,21 @@ func descriptors() int {
 	return int(min(files.Cur, 1<<30))
 }
 
-// boundGarbage lowers the collector's percentage as the heap grows. The high one
+// garbage is how far the heap may grow between collections: by so many bytes, or by leastPercent if that is more.
+type garbage struct{ bytes, leastPercent int }
+
+// bound lowers the collector's percentage as the heap grows. The high one
 // that suits a small heap would make gigabytes of ten thousand connections.
-func boundGarbage(ctx context.Context, percent int) {
+func (g garbage) bound(ctx context.Context) {
 	sizes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	last := percent
+	const most = 400 // per cent
+	last := most
+	debug.SetGCPercent(last)
 	for range loop.Beats(ctx, 2*host.Phase) {
 		metrics.Read(sizes)
 		live := int(sizes[0].Value.Uint64()+sizes[1].Value.Uint64()) + 1
 		// Setting it stops the world, so it moves in steps.
-		if next := min(max(100*maxGarbage/live/25*25, 50), percent); next != last {
+		if next := min(max(100*g.bytes/live/25*25, g.leastPercent), most); next != last {
 			debug.SetGCPercent(next)
 			last = next
 		}
