@@ -216,6 +216,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [The harness judges after the load](lighter-harness.md)
 - [The harness explains misses from its links, and puts callers at sites](honest-harness.md)
 - [The harness's sessions find failures for themselves](measuring-sticks.md)
+- [The harness's links have a process of their own](links-apart.md)
+- [The harness stalls single threads, to imitate a shared host](slack.md)
 - [A check excuses only what the manual does](excuses.md)
 - [Restore each loosened test, or record what forced it](loosened-tests.md)
 - [Treat a test that fails on a slow machine as a finding](slow-machines.md)

@@ -1,6 +1,6 @@
 # A lighter harness
 
-**Stands in part.** The harness still judges after the load. Its sessions now [find failures for themselves](measuring-sticks.md).
+**Stands in part.** The harness still judges after the load. Its sessions now [find failures for themselves](measuring-sticks.md), and its links have [a process of their own](links-apart.md).
 
 At 30,000 requests a second with real packets and 10,000 connections, the harness took as many cores as the cluster. On a machine with cores to spare
 it still sent 1% of the load 59 ms late, so a failed window said little about the product.

@@ -38,7 +38,7 @@ func execute(ctx context.Context, args ...string) error {
 	return root.ExecuteContext(ctx)
 }
 
-// cores has a place for each four. A run's links pass through this process, and fall if it is starved.
+// cores has a place for each four. A run's links fall if they are starved.
 var cores = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 
 // takeCores runs a test beside the others, as far as there are cores for its cluster.
