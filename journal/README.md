@@ -171,6 +171,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Where most parties stall, allow each 48 ms](usual-stalls.md)
 - [A standby must speak before calls move to it](unproven-standbys.md)
 - [A silence is judged by the stalls before it](unlike-a-stall.md)
+- [Get the far site back to its own lane when machines return](returns.md)
 - [Refill and copying slow down while batches are delayed](recovery-gives-way.md)
 - [Many coordinators share a handful's leases, rest, and take turns](many-coordinators.md)
 - [An idle gateway dozes](quiet-gateways.md)

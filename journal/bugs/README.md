@@ -10,10 +10,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A job can be `never_signed` though the parties have a signature that no caller was given](never-signed-misses-unwitnessed-id.md)
 - [A cancel that overtakes one stalled signer stays in doubt](cancel-overtakes-a-signer.md)
 - [Marks that are made after a handover reach the successor only through a coordinator that both epochs list](marks-after-handover-need-a-carrier.md)
-- [`SignJob` signs again after `sqlstore`'s database goes back to a snapshot in place](sqlstore-restored-in-place-signs-again.md)
 - [A stolen gateway's secret signs an approved job's message again](stolen-secret-reuses-job-approval.md)
 - [One client's flood on many streams takes a small coordinator past its `memory`](stream-flood-passes-memory.md)
-- [An ID that ran out of time under narrowed ballots stays in doubt if parties then restart](lapsed-ballots-leave-doubt.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
@@ -135,6 +133,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The example workers gave two jobs one request ID](example-workers-share-an-id.md)
 - [The example workers used a stored value whose directory might not be synced](example-workers-trust-unsynced-link.md)
 - [After a failure, the SDK could take a far coordinator for a near one](far-coordinator-seems-near.md)
+- [A party that returns was avoided for seconds, because it took time to start](start-counts-against-returning-party.md)
+- [The loss of one or two machines made more calls late than that of three](one-failure-is-noticed-later-than-three.md)
 - [A finished `SignJob` waited half of its deadline for a dead cell](finished-signjob-waits-for-dead-cell.md)
 - [After a fork, the Python client called signed jobs `never_signed`, and gave other labels' keys](forked-python-client-takes-anothers-answer.md)
 - [Changing a gateway's client or default group denied calls with a valid token](gateway-change-denies-sdk-calls.md)

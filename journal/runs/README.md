@@ -31,3 +31,4 @@
 | [The upgrade to 0.8.0](final-upgrade.md) | A loaded cluster of 0.7.0 with its programs, killed migrations, the archive, and the audit of jobs against what they had to show |
 | [The final figures of 0.8.0](final-figures.md) | Each bar on speed, with its runs and the CPU that hosts withheld. Many were missed, and some not run. |
 | [The first testers of 0.9.0](first-testers-of-0.9.0.md) | What seven model testers ran and found, the tests that became weaker, and the leads |
+| [The speed of 0.9.0](speed-of-0.9.0.md) | Each bar on speed, in turns with 0.8.0, with the CPU that hosts withheld |
