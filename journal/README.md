@@ -182,6 +182,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Split one port between grpc-go and HTTP/1.1](public-api.md)
 - [Keep our HTTP/1.1 loop and listener](own-http1.md)
 - [Trim the door's passes and hand-offs](door-cpu.md)
+- [A party's small heap may grow by 256 MiB between collections](party-garbage.md)
 - [Keep grpc-go's HTTP/2](front-door.md#no-goroutine-for-a-connection)
 - [Verify one signature at a time in the SDK](public-api.md#why-the-sdk-verifies-one-signature-at-a-time). Stands? No. See the next row.
 - [Verify in batches, with hints from the coordinator](sdk-calls.md#the-callers-cpu)
