@@ -6,7 +6,7 @@ A party collected whenever its heap had doubled. With 60,000 keys it holds under
 
 ## Runs
 
-Two clusters ran side by side for 14 s, on 12 cores each of an AMD EPYC with AVX-512, with pools of a million and disks in memory. The host withheld 0.1 cores at most. Collection is the parties' marking and sweeping, as a share of all nodes' samples.
+Two clusters ran side by side for 14 s, on 12 cores each of an AMD EPYC with AVX-512, with pools of a million and disks in memory. The host withheld 0.1 cores at most, but 1.2 from each of the last pair. Collection is the parties' marking and sweeping, as a share of all nodes' samples.
 
 | Load | Build | µs a signature | V | Collection, % | A party's peak RSS, MiB |
 |---|---|---|---|---|---|
@@ -16,8 +16,10 @@ Two clusters ran side by side for 14 s, on 12 cores each of an AMD EPYC with AVX
 | | **With the change** | 156 | 2.40 | 1.4 | 404 |
 | Three down, across sites | 0.8.0 | 164 | 2.41 | 2.2 | 272 |
 | | **With the change** | 154 | 2.33 | 1.2 | 409 |
+| The SDK, at 18,000 a second | 0.8.0 | 271 | 4.16 | | 227 |
+| | With the change, and all of `e2453b30` | 247 | 3.76 | | 390 |
 
-**The change gains 1 to 3% by itself,** as the column for collection shows, and costs 100 to 140 MiB. The second pair overstates it: other work took the old build's cores, and it fell behind. **The fixes since 0.8.0 cost nothing that the first pair can show.**
+**The change gains 1 to 3% by itself,** as the column for collection shows, and costs 100 to 160 MiB. The second pair overstates it: other work took the old build's cores, and it fell behind. **The fixes since 0.8.0 cost nothing that the first pair can show.**
 
 A pair through the SDK at the full rate overloaded both sets of cores. It cost 3.91 V at 0.8.0, and 3.54 with a heap that always grew fivefold, where a party's RSS reached 696 MiB. Hence the bound.
 
