@@ -23,6 +23,8 @@ Two clusters ran side by side for 14 s, on 12 cores each of an AMD EPYC with AVX
 
 A pair through the SDK at the full rate overloaded both sets of cores. It cost 3.91 V at 0.8.0, and 3.54 with a heap that always grew fivefold, where a party's RSS reached 696 MiB. Hence the bound.
 
+Alone on 24 cores and a real disk, `roofline workloads/peak.json --connections 1 --seconds 20` gave 157 µs, or **2.57 V**, with 0.2 cores withheld. The aim of 3.3 V is twice the limit with AVX2, which we did not run. With AVX-512 that command counts a limit of 0.55 V, so the cluster takes 4.7 times that.
+
 ## What stands in the way
 
 Outside the arithmetic, no function has 3% of the samples, with seven parties up or with four.
