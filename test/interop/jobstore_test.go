@@ -52,6 +52,7 @@ type jobStore struct {
 // witness is parties that learn each mark at once.
 type witness struct {
 	marks sync.Map
+	found atomic.Pointer[[]mark.Mark]
 	crowd int
 }
 
@@ -63,6 +64,8 @@ func (w *witness) Required() (marks []mark.Mark) {
 }
 
 func (w *witness) Confirmed(own mark.Mark, _ []mark.Mark) { w.marks.Store(own.Writer, own) }
+
+func (w *witness) Found(marks []mark.Mark) { w.found.Store(&marks) }
 
 func (w *witness) Crowd() int { return w.crowd }
 

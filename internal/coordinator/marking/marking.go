@@ -39,14 +39,15 @@ type Desk struct {
 	readings  map[ident.Peer]*reading
 }
 
-// Gateway is a store's key, and the ear of the one who shows its marks.
+// Gateway is the one who shows a store's marks.
 type Gateway struct {
 	*mark.Key
 	// Relayed names a client's store, whose Key is nil. Each of its polls hears whole lists.
 	Relayed mark.Store
-	// Hear takes some marks of a party's list, whose tags it must check. It is called in a step.
-	Hear func([]mark.Tagged)
 }
+
+// Ear takes a party's reply to one poll: the marks that its gateway had not heard when that began. It must check their tags.
+type Ear func([]mark.Tagged)
 
 // reading is how far a gateway has heard the list of one run of a party.
 type reading struct {
@@ -60,6 +61,7 @@ type poll struct {
 	held, synced, overflow ident.PartySet
 	timed, late            bool // as to lateDisks
 	gateway                *Gateway
+	hear                   Ear
 	done                   func(*service.Refusal)
 }
 
@@ -73,8 +75,8 @@ func New(h host.Host, threshold int, parties func() []ident.Peer) *Desk {
 
 // Show succeeds once t parties hold the marks, and enough have synced them. So of any two polls, one
 // hears of the other's marks, if its gateway has not before.
-func (d *Desk) Show(g *Gateway, marks []mark.Signed, done func(*service.Refusal)) {
-	ticket, p := host.NewTicket(d.host), &poll{awaited: d.parties(), gateway: g, done: done}
+func (d *Desk) Show(g *Gateway, marks []mark.Signed, hear Ear, done func(*service.Refusal)) {
+	ticket, p := host.NewTicket(d.host), &poll{awaited: d.parties(), gateway: g, hear: hear, done: done}
 	d.polls[ticket] = p
 	for _, peer := range p.awaited {
 		if g.Key == nil {
@@ -98,7 +100,7 @@ func (d *Desk) Kept(from ident.Peer, m *wire.MarksKept) {
 	if p == nil || !slices.Contains(p.awaited, from) || m.Keeping == wire.MarksHeld && p.held.Has(from.Party) {
 		return
 	}
-	p.gateway.Hear(m.Marks)
+	p.hear(m.Marks)
 	if r := d.readings[from]; r != nil && r.gateway == p.gateway {
 		r.place = max(r.place, m.Upto)
 	}

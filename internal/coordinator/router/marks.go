@@ -14,67 +14,74 @@ import (
 	"keelway.example/oncesig/internal/trust/mark"
 )
 
-// anchorWait is how much longer than the round trip a poll waits for the lowest cell that can sign. Any two gateways that get its answer share a party.
+// anchorWait is how much longer than the round trip a poll waits for each cell that can sign, the lowest first, until one witnesses it.
+// Any two gateways that get the same one's answer share a party.
 const anchorWait = 150 * time.Millisecond
 
 // ShowMarks shows a store's marks to every cell of every epoch, and returns once one has witnessed them (rule 40).
-// The gateway has heard that cell's lists by then, and hears the others' when they come.
-func (e *Epochs) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed) error {
-	type verdict struct {
-		cell *cell
-		no   *service.Refusal
+// The gateway has heard that cell's lists by then, and hears the others' when they come. listen is called in the step in which a cell is asked.
+func (e *Epochs) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed, listen func() marking.Ear) error {
+	type poll struct {
+		verdict chan *service.Refusal
+		until   time.Time
 	}
+	var anchors []poll
 	var cells []*cell
 	for _, x := range slices.Backward(e.chain.Load().epochs) {
 		cells = append(cells, x.view.Load().listed()...)
 	}
-	var anchor *cell
-	if i := slices.IndexFunc(cells, (*cell).able); i >= 0 {
-		anchor = cells[i]
-	}
-	var trip time.Duration
-	verdicts := make(chan verdict, len(cells))
+	verdicts := make(chan *service.Refusal, len(cells))
 	for _, c := range cells {
+		p := poll{verdict: make(chan *service.Refusal, 1)}
 		c.Step(func() {
-			if c == anchor {
-				trip = c.machine.Marking().Trip()
-			}
-			c.machine.Marking().Show(g, marks, func(no *service.Refusal) { verdicts <- verdict{c, no} })
+			p.until = time.Now().Add(c.machine.Marking().Trip() + anchorWait)
+			c.machine.Marking().Show(g, marks, listen(), func(no *service.Refusal) {
+				p.verdict <- no
+				verdicts <- no
+			})
 		})
+		if c.able() {
+			anchors = append(anchors, p)
+		}
 	}
-	var refusal *service.Refusal
-	witnessed, impatient := false, time.After(trip+anchorWait)
-	for left := len(cells); left > 0 && (anchor != nil || !witnessed); {
+	for _, p := range anchors {
 		select {
-		case v := <-verdicts:
-			left--
-			witnessed, refusal = witnessed || v.no == nil, cmp.Or(refusal, v.no)
-			if v.cell == anchor {
-				anchor = nil
+		case no := <-p.verdict:
+			if no == nil {
+				return nil
 			}
-		case <-impatient:
-			anchor = nil
+		case <-time.After(time.Until(p.until)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	if !witnessed {
-		return refusal
+	var refusal *service.Refusal
+	for range cells {
+		select {
+		case no := <-verdicts:
+			if no == nil {
+				return nil
+			}
+			refusal = cmp.Or(refusal, no)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	return nil
+	return refusal
 }
 
 // Relay implements service.Poller.
 func (e *Epochs) Relay(ctx context.Context, store mark.Store, marks []mark.Signed) ([]mark.Tagged, error) {
 	var mu sync.Mutex
 	heard := map[mark.Tagged]bool{}
-	err := e.ShowMarks(ctx, &marking.Gateway{Relayed: store, Hear: func(list []mark.Tagged) {
+	hear := func(list []mark.Tagged) {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, m := range list {
 			heard[m] = true
 		}
-	}}, marks)
+	}
+	err := e.ShowMarks(ctx, &marking.Gateway{Relayed: store}, marks, func() marking.Ear { return hear })
 	mu.Lock()
 	defer mu.Unlock()
 	return slices.Collect(maps.Keys(heard)), err

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"log/slog"
 	"sync"
 	"testing"
@@ -84,26 +85,61 @@ func TestAnEarlierEpochsMarksAreCarriedToItsSuccessor(t *testing.T) {
 	})
 }
 
-func TestMarksGoToEveryCellAndWaitAWhileForTheLowest(t *testing.T) {
-	two := fixture.Seeded(1)
-	if err := two.Revise(func(c *manifest.Contents) {
-		c.Cells = append(c.Cells, manifest.Cell{Number: 1, Addresses: []string{"a:1", "a:2", "a:3", "a:4", "a:5", "a:6", "a:7"}})
+func withCells(t *testing.T, cells int) *manifest.Manifest {
+	cluster := fixture.Seeded(1)
+	if err := cluster.Revise(func(c *manifest.Contents) {
+		for n := 1; n < cells; n++ {
+			cell := manifest.Cell{Number: ident.Cell(n)}
+			for port := range 7 {
+				cell.Addresses = append(cell.Addresses, fmt.Sprintf("c%d:%d", n, port+1))
+			}
+			c.Cells = append(c.Cells, cell)
+		}
 	}); err != nil {
 		t.Fatal(err)
 	}
-	synced := func(m *wire.ShowMarks) wire.Message {
-		return &wire.MarksKept{Ticket: m.Ticket, Keeping: wire.MarksSynced}
-	}
+	return cluster.Manifest
+}
+
+func synced(m *wire.ShowMarks) wire.Message {
+	return &wire.MarksKept{Ticket: m.Ticket, Keeping: wire.MarksSynced}
+}
+
+func showMarks(t *testing.T, e *Epochs) chan error {
+	ended := make(chan error, 1)
+	go func() {
+		ended <- e.ShowMarks(t.Context(), &marking.Gateway{Key: mark.NewKey("ours")}, nil, func() marking.Ear { return func([]mark.Tagged) {} })
+	}()
+	return ended
+}
+
+func TestMarksWaitForTheNextCellIfTheLowestRefuses(t *testing.T) {
+	three := withCells(t, 3)
+	synctest.Test(t, func(t *testing.T) {
+		e, cells := linkedEpochs(three, 1)
+		ended := showMarks(t, e)
+		answerAll(cells[2], synced)
+		answerAll(cells[0], func(m *wire.ShowMarks) wire.Message {
+			return &wire.MarksKept{Ticket: m.Ticket, Keeping: wire.MarksRefused}
+		})
+		if len(ended) > 0 {
+			t.Fatal("the highest cell was enough at once")
+		}
+		if answerAll(cells[1], synced); len(ended) == 0 || <-ended != nil {
+			t.Error("the next was not enough")
+		}
+	})
+}
+
+func TestMarksGoToEveryCellAndWaitAWhileForTheLowest(t *testing.T) {
+	two := withCells(t, 2)
 	for number := range uint16(2) { // whose homes differ
 		synctest.Test(t, func(t *testing.T) {
-			e, cells := linkedEpochs(two.Manifest, number+1)
+			e, cells := linkedEpochs(two, number+1)
 			const far = 300 * time.Millisecond
 			cells[0].machine.Marking().Trip = func() time.Duration { return far }
 			for _, lowestAnswers := range []bool{true, false, false, true} {
-				ended := make(chan error, 1)
-				go func() {
-					ended <- e.ShowMarks(t.Context(), &marking.Gateway{Key: mark.NewKey("ours"), Hear: func([]mark.Tagged) {}}, nil)
-				}()
+				ended := showMarks(t, e)
 				began, asked := time.Now(), answerAll(cells[1], synced)
 				time.Sleep(far)
 				if asked == 0 || len(ended) > 0 {

@@ -47,7 +47,7 @@ type Parties interface {
 
 // Store is a [store.Store] and its [witness.Witness].
 type Store interface {
-	Show(ctx context.Context) error
+	Show(ctx context.Context) (found <-chan struct{}, _ error)
 	Refresh(ctx context.Context) error
 	Swap(ctx context.Context, namespace string, writes []store.Write) ([]store.Row, error)
 	Verify(ctx context.Context, namespace string) error

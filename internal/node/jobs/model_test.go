@@ -86,7 +86,7 @@ func (w *world) Verify(context.Context, string) error { return nil }
 
 func (w *world) Refresh(context.Context) error { return nil }
 
-func (w *world) Show(context.Context) (err error) {
+func (w *world) Show(context.Context) (_ <-chan struct{}, err error) {
 	var trip time.Duration
 	w.locked(func() { trip = w.trip })
 	time.Sleep(trip)
@@ -96,7 +96,7 @@ func (w *world) Show(context.Context) (err error) {
 			err = errors.New("too few parties answered")
 		}
 	})
-	return err
+	return nil, err
 }
 
 func (w *world) Swap(_ context.Context, _ string, writes []store.Write) (rows []store.Row, err error) {

@@ -44,10 +44,21 @@ func (g *Gateway) settle(call context.Context, then func()) (give func(Result) R
 func (g *Gateway) witness() *Result {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*answerWithin)
 	defer cancel()
-	if err := g.store.Show(ctx); err != nil {
+	found, err := g.store.Show(ctx)
+	if err != nil {
 		return new(unwitnessed(err))
 	}
-	if err := g.store.Verify(ctx, g.namespace); err != nil {
+	verified := make(chan error, 1)
+	select {
+	case <-found:
+	default:
+		go func() { verified <- g.store.Verify(ctx, g.namespace) }()
+		select {
+		case <-found:
+		case err = <-verified:
+		}
+	}
+	if err != nil {
 		return &Result{Refusal: storeFailed(err), FromStore: true}
 	}
 	return nil

@@ -28,9 +28,17 @@ type copies struct {
 	*world
 	stores     [2]database
 	lists      [7]list // the parties'
+	told       map[telling]bool
 	signatures map[string][64]byte
 	writers    byte
 	doubts     float64 // the chance that an unsigned ID is in doubt
+}
+
+// telling is what a party repeats to no gateway.
+type telling struct {
+	party int
+	to    *marking.Gateway
+	mark.Mark
 }
 
 // list is a party's, as it keeps it.
@@ -56,7 +64,7 @@ type database struct {
 }
 
 func newCopies(t *testing.T, seed uint64) *copies {
-	c := &copies{world: newWorld(t, seed), signatures: map[string][64]byte{}}
+	c := &copies{world: newWorld(t, seed), told: map[telling]bool{}, signatures: map[string][64]byte{}}
 	c.stores[0].marks = map[mark.Writer]uint64{}
 	for p := range c.lists {
 		c.lists[p] = list{}
@@ -98,10 +106,11 @@ func (r *run) Swap(_ context.Context, _ string, writes []store.Write) (rows []st
 	own.Number++
 	defer func() { r.slot <- own }()
 	required := r.Required()
+	found := slices.Clone(required)
 	r.travel()
 	r.locked(func() {
 		db := &r.stores[r.at()]
-		if err = db.check(required); err != nil {
+		if err = db.check(found); err != nil {
 			return
 		}
 		if write := writes[0]; write.Next.ID != "" && (db.row.ID == "" || db.row.Yields(write.Was)) {
@@ -114,6 +123,7 @@ func (r *run) Swap(_ context.Context, _ string, writes []store.Write) (rows []st
 	if r.travel(); err == nil {
 		own.Time = time.Now().UnixMicro()
 		r.Confirmed(own, required)
+		r.Found(append(found, own))
 	}
 	return rows, err
 }
@@ -121,6 +131,9 @@ func (r *run) Swap(_ context.Context, _ string, writes []store.Write) (rows []st
 func (db *database) check(required []mark.Mark) error {
 	if slices.ContainsFunc(required, func(m mark.Mark) bool { return db.marks[m.Writer] < m.Number }) {
 		return store.ErrLost
+	}
+	for i, m := range required {
+		required[i].Number = db.marks[m.Writer]
 	}
 	return nil
 }
@@ -134,23 +147,29 @@ func (r *run) Verify(context.Context, string) (err error) {
 
 func (*copies) Pace() (_, _ time.Duration) { return 0, 0 }
 
-func (c *copies) ShowMarks(_ context.Context, g *marking.Gateway, marks []mark.Signed) (err error) {
+func (c *copies) ShowMarks(_ context.Context, g *marking.Gateway, marks []mark.Signed, listen func() marking.Ear) (err error) {
 	var quorum []int
+	var hear marking.Ear
+	var told map[telling]bool
 	c.locked(func() {
+		hear, told = listen(), maps.Clone(c.told)
 		if quorum = c.random.Perm(7)[:4]; c.fault() {
 			quorum, err = quorum[:c.random.IntN(4)], &service.Refusal{Code: service.Retry}
 		}
 	})
 	for _, p := range quorum {
-		var listed []mark.Tagged
 		c.travel()
 		c.locked(func() {
 			for _, s := range marks {
 				c.lists[p].add(s)
 			}
-			listed = slices.Collect(maps.Values(c.lists[p]))
+			for _, m := range c.lists[p] {
+				if t := (telling{p, g, m.Mark}); !told[t] {
+					hear([]mark.Tagged{m})
+					c.told[t] = true
+				}
+			}
 		})
-		g.Hear(listed)
 	}
 	return err
 }
@@ -229,6 +248,15 @@ func (h *history) call(g *jobs.Gateway, which int) {
 	}
 }
 
+func (h *history) keepBusy(g *jobs.Gateway, callers *sync.WaitGroup) {
+	for i := range time.Duration(4) {
+		callers.Go(func() {
+			time.Sleep(i * 50 * time.Millisecond)
+			h.call(g, 3)
+		})
+	}
+}
+
 func TestTwoCopiesOfAStoreGiveAJobOneOutcome(t *testing.T) {
 	outcomes := map[string]int{}
 	for seed := uint64(0); seed < 600 && !t.Failed(); seed++ {
@@ -250,6 +278,9 @@ func TestTwoCopiesOfAStoreGiveAJobOneOutcome(t *testing.T) {
 					time.Sleep(first)
 					g, _ := h.start(at)
 					for i, which := range calls {
+						if seed%2 == 1 { // so that one call's transactions settle another's
+							h.keepBusy(g, &callers)
+						}
 						if h.call(g, which); i == int(seed%4) {
 							g, _ = h.start(at)
 						}
@@ -325,11 +356,11 @@ func TestAStoreThatLosesOnlyASignaturesOwnCommitSignsNoJobAgain(t *testing.T) {
 // dying is the parties, as seen by a gateway none of whose marks reaches them.
 type dying struct{ *copies }
 
-func (d dying) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed) error {
+func (d dying) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed, listen func() marking.Ear) error {
 	if len(marks) > 0 {
 		return &service.Refusal{Code: service.Retry}
 	}
-	return d.copies.ShowMarks(ctx, g, nil)
+	return d.copies.ShowMarks(ctx, g, nil, listen)
 }
 
 func TestAJobWhoseOnlyCommitWasLostUnwitnessedIsNotCalledNeverSigned(t *testing.T) {
@@ -397,8 +428,8 @@ func TestThePartiesDropTheMarksOfGatewaysThatHaveEnded(t *testing.T) {
 // overflowing is parties that fail every poll while any has too many marks.
 type overflowing struct{ *copies }
 
-func (o overflowing) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed) error {
-	err := o.copies.ShowMarks(ctx, g, marks)
+func (o overflowing) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed, listen func() marking.Ear) error {
+	err := o.copies.ShowMarks(ctx, g, marks, listen)
 	o.locked(func() {
 		if slices.ContainsFunc(o.lists[:], func(l list) bool { return len(l) >= 240 }) {
 			err = &service.Refusal{Code: service.Retry}
@@ -427,26 +458,71 @@ func TestJobsGoOnAfterThePartiesListsHaveOverflowed(t *testing.T) {
 	})
 }
 
-func TestATransactionNeedNotFindAgainWhatAnEarlierOneFound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCopies(t, 0)
-		w, own := witness.New("ours", c), mark.Mark{Writer: mark.Writer{255}}
-		commit := func() (required int) {
-			own.Number++
-			had := w.Required()
-			w.Confirmed(own, had)
-			return len(had)
-		}
-		commit()
-		for p := range c.lists {
-			for writer := range byte(100) {
-				c.lists[p].add(mark.NewKey("ours").Sign(mark.Mark{Writer: mark.Writer{writer}, Number: 1}, nil))
+func show(t *testing.T, w *witness.Witness) error {
+	_, err := w.Show(t.Context())
+	return err
+}
+
+func TestAPollIsSettledByOneTransactionThatFindsAllItsMarks(t *testing.T) {
+	own, earlier, later := mark.Mark{Writer: mark.Writer{1}, Number: 2}, mark.Mark{Writer: mark.Writer{2}, Number: 2}, mark.Mark{Writer: mark.Writer{3}, Number: 2}
+	behind := func(m mark.Mark) mark.Mark { return mark.Mark{Writer: m.Writer, Number: 1} }
+	for _, duringPoll := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCopies(t, 0)
+			w := witness.New("ours", c)
+			list := func(m mark.Mark) {
+				for p := range c.lists {
+					c.lists[p].add(mark.NewKey("ours").Sign(m, nil))
+				}
 			}
-		}
-		if err := w.Show(t.Context()); err != nil || commit() != 101 || commit() != 1 || w.Crowd() != 100 {
-			t.Errorf("it requires %d marks, in a crowd of %d: %v", len(w.Required()), w.Crowd(), err)
-		}
-	})
+			list(earlier)
+			for range 20 { // until every party has told it
+				w.Confirmed(behind(own), nil)
+				_ = show(t, w)
+			}
+			list(later)
+			if w.Confirmed(own, nil); duringPoll {
+				w.Found([]mark.Mark{own, earlier, later})
+			}
+			found, err := w.Show(t.Context())
+			for _, marks := range [][]mark.Mark{{behind(own), earlier, later}, {own, behind(earlier), later}, {own, earlier, behind(later)}, {own, earlier, later}} {
+				if isClosed(found) != duringPoll || err != nil {
+					t.Fatalf("before %v, it is settled: %v, %v", marks, !duringPoll, err)
+				}
+				w.Found(marks)
+			}
+			if !isClosed(found) || w.Crowd() != 1 {
+				t.Errorf("it is not settled, or the crowd is %d", w.Crowd())
+			}
+		})
+	}
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// found is a store whose polls are settled by other transactions, and which would fail another.
+type found struct{ *world }
+
+func (found) Verify(ctx context.Context, _ string) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (found) Show(context.Context) (<-chan struct{}, error) {
+	settled := make(chan struct{})
+	time.AfterFunc(10*time.Millisecond, func() { close(settled) })
+	return settled, nil
+}
+
+func TestAJobWaitsForNoLookOnceItsMarksAreFound(t *testing.T) {
+	inWorld(t, func(w *world, _ *jobs.Gateway) { w.want("signed", sign(jobs.New(found{w}, "ours", w))) })
 }
 
 func TestAMarkThatIsHeardDuringATransactionIsStillRequired(t *testing.T) {
@@ -456,7 +532,7 @@ func TestAMarkThatIsHeardDuringATransactionIsStillRequired(t *testing.T) {
 		hear := func(m mark.Mark) {
 			theirs.Confirmed(m, nil)
 			time.Sleep(time.Minute)
-			if err := errors.Join(theirs.Show(t.Context()), ours.Refresh(t.Context())); err != nil {
+			if err := errors.Join(show(t, theirs), ours.Refresh(t.Context())); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -472,7 +548,9 @@ func TestAMarkThatIsHeardDuringATransactionIsStillRequired(t *testing.T) {
 // unwitnessed is a store whose polls fail.
 type unwitnessed struct{ *world }
 
-func (unwitnessed) Show(context.Context) error { return errors.New("too few parties answered") }
+func (unwitnessed) Show(context.Context) (<-chan struct{}, error) {
+	return nil, errors.New("too few parties answered")
+}
 
 func TestAJobGetsNoAnswerWhileThePartiesWitnessNothing(t *testing.T) {
 	for _, first := range []func(*jobs.Gateway) jobs.Result{sign, cancel} {
@@ -490,10 +568,10 @@ func TestAPollServesOnlyTheTransactionsBeforeIt(t *testing.T) {
 		c := newCopies(t, 0)
 		w, later := witness.New("ours", c), mark.Mark{Number: 2}
 		w.Confirmed(mark.Mark{Number: 1}, nil)
-		go func() { _ = w.Show(t.Context()) }()
+		go func() { _ = show(t, w) }()
 		synctest.Wait()
 		w.Confirmed(later, nil)
-		err := w.Show(t.Context())
+		err := show(t, w)
 		c.locked(func() {
 			if holders := slices.DeleteFunc(slices.Clone(c.lists[:]), func(l list) bool { return !l.has(later) }); len(holders) != 4 || err != nil {
 				t.Errorf("%d parties have the later mark: %v", len(holders), err)

@@ -176,15 +176,21 @@ type heard map[mark.Writer]mark.Mark
 
 func (h heard) has(m mark.Mark) bool { return h[m.Writer].Reaches(m) }
 
-func (h heard) gateway(key *mark.Key) *marking.Gateway {
-	return &marking.Gateway{Key: key, Hear: func(list []mark.Tagged) {
-		for _, t := range list {
-			if !h.has(t.Mark) {
-				h[t.Writer] = t.Mark
-			}
+func (h heard) hear(list []mark.Tagged) {
+	for _, t := range list {
+		if !h.has(t.Mark) {
+			h[t.Writer] = t.Mark
 		}
-	}}
+	}
 }
+
+// gateway hears all its polls with one ear.
+type gateway struct {
+	*marking.Gateway
+	hear marking.Ear
+}
+
+func (h heard) gateway(key *mark.Key) gateway { return gateway{&marking.Gateway{Key: key}, h.hear} }
 
 // poll returns all that the parties show to a new gateway, and why the poll failed.
 func (n *network) poll(by *node, key *mark.Key, shown ...mark.Signed) (heard, *service.Refusal) {
@@ -192,9 +198,9 @@ func (n *network) poll(by *node, key *mark.Key, shown ...mark.Signed) (heard, *s
 	return h, n.pollAs(by, h.gateway(key), shown...)
 }
 
-func (n *network) pollAs(by *node, g *marking.Gateway, shown ...mark.Signed) (no *service.Refusal) {
+func (n *network) pollAs(by *node, g gateway, shown ...mark.Signed) (no *service.Refusal) {
 	ended, began := false, by.host.Now()
-	by.desk.Show(g, shown, func(refusal *service.Refusal) { no, ended = refusal, true })
+	by.desk.Show(g.Gateway, shown, g.hear, func(refusal *service.Refusal) { no, ended = refusal, true })
 	for n.settle(); !ended; n.step(5 * time.Millisecond) {
 		if by.host.Now()-began > time.Second {
 			n.Fatal("a poll took over a second")
@@ -550,7 +556,7 @@ func TestAGatewayHearsAllThatWasWitnessedBeforeItsPoll(t *testing.T) {
 func TestAPartyRepeatsNoMarkToAGateway(t *testing.T) {
 	n, told := newNetwork(t, 0), 0
 	n.stop(5, 6, 7)
-	c, g := n.coordinator(0, 1), &marking.Gateway{Key: key, Hear: func(list []mark.Tagged) { told += len(list) }}
+	c, g := n.coordinator(0, 1), gateway{&marking.Gateway{Key: key}, func(list []mark.Tagged) { told += len(list) }}
 	for writer := range 50 {
 		_ = n.pollAs(c, g, signed(writer, 1))
 	}
@@ -569,7 +575,7 @@ func TestMarksShareAnotherWritersCommit(t *testing.T) {
 	n := newNetwork(t, 0)
 	c, ended := n.coordinator(0, 1), false
 	n.show(c)
-	c.desk.Show(heard{}.gateway(key), []mark.Signed{signed(1, 1)}, func(no *service.Refusal) { ended = no == nil })
+	c.desk.Show(&marking.Gateway{Key: key}, []mark.Signed{signed(1, 1)}, heard{}.hear, func(no *service.Refusal) { ended = no == nil })
 	if n.settle(); ended {
 		t.Fatal("they had a commit of their own")
 	}

@@ -41,7 +41,7 @@ func (s *JobStore) Space(namespace string) string { return s.id + namespace }
 func (s *JobStore) Failing() error { return nil }
 
 // Show implements jobs.Store. No copy of this one can be made, so it needs no witness.
-func (s *JobStore) Show(context.Context) error { return nil }
+func (s *JobStore) Show(context.Context) (<-chan struct{}, error) { return nil, nil }
 
 // Verify implements jobs.Store.
 func (s *JobStore) Verify(context.Context, string) error { return nil }

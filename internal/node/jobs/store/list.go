@@ -100,9 +100,9 @@ SELECT (extract(epoch FROM written) * 1e6)::bigint, name, listed, last, fault FR
 	SELECT written, name, true, false, NULL FROM ended
 	UNION ALL SELECT w.written, w.name, j.name IS NULL, row_number() OVER () = %[4]d, CASE WHEN j.name <> w.name THEN '`+badPageState+`' END FROM twins AS w
 		LEFT JOIN LATERAL (SELECT name FROM %[5]s WHERE kind IN ('ended', 'open') AND namespace = w.namespace AND name = w.name LIMIT 1) AS j ON true
-	UNION ALL SELECT NULL, NULL, true, true, '`+lostState+`' FROM unnest($7) AS m WHERE substr(m, 25) >= int8send(coalesce(%[6]s, 0)) AND NOT %[7]s
+	UNION ALL SELECT NULL, NULL, true, true, '`+lostState+`' FROM unnest($7) AS m WHERE substr(m, 25) >= int8send(coalesce(%[6]s, 0)) AND %[7]s IS NULL
 	OFFSET 0) AS found (written, name, listed, last, fault) WHERE listed OR last OR fault IS NOT NULL`,
-		from("ended", index.ended), span.Limit, from("twin", index.twin), twinsInPage, table, timeOf("accepted"), hasMark("ended")),
+		from("ended", index.ended), span.Limit, from("twin", index.twin), twinsInPage, table, timeOf("accepted"), reached("ended")),
 		[][]byte{[]byte(namespace), numberOf(span.After.Ended), append([]byte{}, span.After.Name...), numberOf(span.Until), key, append([]byte{}, span.Path...), arrayOf(required)},
 		[]uint32{bytea, bigint, bytea, bigint, bytea, bytea, byteaArray}, inBinary, inBinary)
 	var rows [][][]byte

@@ -174,7 +174,7 @@ func compareJobs(a, b *Write) int {
 }
 
 const (
-	callSwap = `CALL ` + swapJobs + `($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, NULL, NULL, NULL)`
+	callSwap = `CALL ` + swapJobs + `($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, NULL, NULL, NULL, NULL)`
 	// A write has three values that name it, then those of its row, and a hint. A row that is found has its place before its values.
 	rowValues, writeValues = 6, 3 + rowValues + 1
 	// These are PostgreSQL's numbers for types.
@@ -206,11 +206,19 @@ func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial b
 		return w.try(len(writes) > 0 && !trial, func(own *mark.Mark, required []mark.Mark) error {
 			head := [][]byte{[]byte(hashOf(p.cfg.ID)), own.Writer[:], numberOf(own.Number), arrayOf(required), isTrial}
 			result := conn.ExecParams(ctx, callSwap, append(head, arrays[:]...), nil, inBinary, inBinary).Read()
-			if result.Err == nil && !trial {
+			if result.Err != nil {
+				return result.Err
+			}
+			for i, number := range elementsOf(result.Rows[0][3]) {
+				if len(number) == 8 {
+					required[i].Number = binary.BigEndian.Uint64(number)
+				}
+			}
+			if !trial {
 				found, own.Time = elementsOf(result.Rows[0][0]), int64(binary.BigEndian.Uint64(result.Rows[0][1]))
 				begun = elementsOf(result.Rows[0][2])
 			}
-			return result.Err
+			return nil
 		})
 	})
 	if err != nil {

@@ -48,9 +48,9 @@ func timeOf(kind string) string {
 	return `(SELECT ('x' || encode(name, 'hex'))::bit(64)::bigint FROM ` + table + ` WHERE kind = '` + kind + `' AND namespace = '#' ORDER BY name DESC LIMIT 1)`
 }
 
-// hasMark is a condition on the required mark m: the partition of that kind has it.
-func hasMark(kind string) string {
-	return `(SELECT true FROM ` + table + ` WHERE kind = '` + kind + `' AND namespace = substr(m, 1, 16) AND name >= substr(m, 17, 8) LIMIT 1) IS NOT NULL`
+// reached is the number that the partition of that kind has for the required mark m, or null if it lacks m.
+func reached(kind string) string {
+	return `(SELECT name FROM ` + table + ` WHERE kind = '` + kind + `' AND namespace = substr(m, 1, 16) AND name >= substr(m, 17, 8) ORDER BY name DESC LIMIT 1)`
 }
 
 // latest selects the number of the writer's latest row of a kind. That is in the key,
@@ -88,7 +88,8 @@ const clock = `(extract(epoch FROM clock_timestamp()) * 1e6)::bigint`
 //
 // id_hash is the SHA-256 of the identity, which logs of statements would show. A trial with no write only seeks the marks.
 // The writes are to different jobs, and come in the order in which all gateways lock them. A required mark is its writer,
-// its number and its time. found_rows has one for each write that changed nothing, of nulls if the store lacks that job.
+// its number and its time, and found_numbers has how far that writer has come, or nothing.
+// found_rows has one for each write that changed nothing, of nulls if the store lacks that job.
 // begun_at has the ctid of each job that was begun and is open, in order. Given as a hint, one saves seeking that row.
 // Each plan is made once for a connection, perhaps on an empty table, so the planner is left no choice but the keys.
 var routines = `
@@ -111,7 +112,7 @@ END $$;
 
 CREATE OR REPLACE PROCEDURE ` + swapJobs + `(id_hash bytea, writer bytea, number bytea, required bytea[], trial boolean,
 	namespaces bytea[], names bytea[], wases bytea[], digests bytea[], keys bytea[], paths bytea[], ids bytea[], outcomes bytea[],
-	checksums bytea[], hints tid[], INOUT found_rows bytea[], INOUT mark_time bigint, INOUT begun_at tid[]) LANGUAGE plpgsql AS $$ DECLARE
+	checksums bytea[], hints tid[], INOUT found_rows bytea[], INOUT mark_time bigint, INOUT begun_at tid[], INOUT found_numbers bytea[]) LANGUAGE plpgsql AS $$ DECLARE
 	writers bytea[]; earlier text[]; accepted bigint; recorded bigint; lacked bytea; made bytea[]; tids tid[]; places int[];
 	begun_namespaces bytea[]; begun_names bytea[]; begun_keys bytea[]; begun_paths bytea[];
 BEGIN
@@ -131,8 +132,8 @@ BEGIN
 	END LOOP;
 
 	SELECT coalesce(` + timeOf("accepted") + `, 0), coalesce(` + timeOf("lacked") + `, -1) INTO accepted, recorded;
-	SELECT substr(m, 25) INTO lacked FROM unnest(required) AS m WHERE substr(m, 25) >= int8send(accepted) AND
-		NOT (` + hasMark("open") + ` AND ` + hasMark("ended") + `) ORDER BY 1 DESC;
+	found_numbers := ARRAY(SELECT least(coalesce(` + reached("open") + `, ''), coalesce(` + reached("ended") + `, '')) FROM unnest(required) AS m);
+	SELECT substr(m, 25) INTO lacked FROM unnest(required, found_numbers) AS r (m, n) WHERE substr(m, 25) >= int8send(accepted) AND n = '' ORDER BY 1 DESC;
 	IF lacked IS NOT NULL OR recorded >= accepted THEN
 		IF recorded < 0 OR lacked > int8send(recorded) THEN INSERT INTO ` + table + ` (kind, namespace, name) VALUES ('lacked', '#', lacked); END IF;
 		SET LOCAL synchronous_commit = local; -- it may have no standby left

@@ -15,6 +15,8 @@ type Witness interface {
 	Required() []mark.Mark
 	// Confirmed takes the mark of a durable transaction, and those that it had to find.
 	Confirmed(own mark.Mark, had []mark.Mark)
+	// Found takes the marks that any transaction had to find, each raised to the store's number, and its own if it was confirmed.
+	Found([]mark.Mark)
 	// Crowd is about how many other gateways are committing.
 	Crowd() int
 }
@@ -70,20 +72,23 @@ func (ws *writers) add() *writer {
 	return &writer{witness: ws.witness, noted: ws.noted, last: mark.Mark{Writer: ws.latest}}
 }
 
-// try makes one try of a transaction, which gives its mark a time. No two share a number, since
-// each may reach another copy of the store. One that shows no job confirms nothing, so that its loss stops nobody.
+// try makes one try of a transaction, which gives its mark a time, and may raise the required ones to what it finds.
+// No two share a number, since each may reach another copy of the store. One that shows no job confirms nothing, so that its loss stops nobody.
 func (w *writer) try(showsJobs bool, commit func(own *mark.Mark, required []mark.Mark) error) error {
 	if w.witness == nil {
 		return commit(&w.last, nil)
 	}
 	w.last.Number++
 	required := w.witness.Required()
-	if err := commit(&w.last, slices.Concat(required, w.noted)); err != nil {
+	found := slices.Concat(required, w.noted)
+	if err := commit(&w.last, found); err != nil {
 		return err
 	}
 	if showsJobs {
 		w.witness.Confirmed(w.last, required)
+		found = append(found, w.last)
 	}
+	w.witness.Found(found)
 	return nil
 }
 

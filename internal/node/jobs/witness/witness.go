@@ -3,10 +3,14 @@
 //
 // Say that two copies of a store each end a job. Each gateway then shows its mark, and the two polls share a party.
 // That one tells the later of the other's mark, which its copy lacks. So it gives no outcome.
+//
+// Every transaction says how far each writer has come in its copy. A mark reaches a gateway sooner
+// that way than through the parties, so a busy one has mostly found a poll's marks by the time that it hears them.
 package witness
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -32,7 +36,7 @@ const (
 
 // Parties is [router.Epochs].
 type Parties interface {
-	ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed) error
+	ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed, listen func() marking.Ear) error
 	// Pace says when batches next go to the parties. Polls go with them, so that all gateways' share a sync.
 	Pace() (next, period time.Duration)
 }
@@ -44,21 +48,44 @@ type Witness struct {
 	unshown chan struct{} // has a token once there is a new mark
 	polling chan struct{} // has one for each poll under way
 
-	mu                   sync.Mutex
-	own                  []mark.Signed // that imply all its others; polls share the slice, so nobody changes it
-	others               map[mark.Writer]other
-	now                  int64             // the store's time at the latest of own
-	active               map[mark.Run]bool // then
-	confirmed, witnessed uint64            // counts of transactions
-	heard, began         time.Time         // when the latest poll that succeeded began, and the latest of all
-	latest               *poll             // unless it has ended
+	mu           sync.Mutex
+	own          []mark.Signed // that imply all its others; polls share the slice, so nobody changes it
+	writers      numbers       // of its own
+	others       map[mark.Writer]other
+	now          int64             // the store's time at the latest of own
+	active       map[mark.Run]bool // then
+	confirmed    uint64            // transactions
+	heard, began time.Time         // when the latest poll that succeeded began, and the latest of all
+	latest       *poll             // unless it has ended
+	shown        *poll             // of those that have succeeded, the one that carried most
+	unfound      []*poll           // those whose marks no transaction has yet found
+	found        numbers           // by the latest transaction
+}
+
+// numbers has one mark for each of some writers.
+type numbers map[mark.Writer]mark.Mark
+
+func (n numbers) add(marks ...mark.Mark) {
+	for _, m := range marks {
+		if !n[m.Writer].Reaches(m) {
+			n[m.Writer] = m
+		}
+	}
+}
+
+func (n numbers) reach(others numbers) bool {
+	for writer, m := range others {
+		if !n[writer].Reaches(m) {
+			return false
+		}
+	}
+	return true
 }
 
 // other is the latest mark that has been heard of another gateway's writer.
 type other struct {
 	mark.Mark
 	heard int64 // as Witness.now
-	found bool  // by a transaction, so that own implies it
 }
 
 // poll is one trip to the parties, which all the transactions before it share.
@@ -67,30 +94,31 @@ type poll struct {
 	carries uint64 // as Witness.confirmed
 	done    chan struct{}
 	err     error
+	marks   numbers       // that it has carried or heard, and that earlier ones had heard
+	found   chan struct{} // is closed once it has succeeded, and one transaction has found them all
 }
 
 // New returns the witness of the store that has an identity.
 func New(identity string, parties Parties) *Witness {
 	w := &Witness{
 		parties: parties, unshown: make(chan struct{}, 1), polling: make(chan struct{}, pollsAtOnce),
-		others: map[mark.Writer]other{}, active: map[mark.Run]bool{},
+		writers: numbers{}, shown: &poll{}, others: map[mark.Writer]other{}, active: map[mark.Run]bool{},
 	}
-	w.gateway = marking.Gateway{Key: mark.NewKey(identity), Hear: w.hear}
+	w.gateway = marking.Gateway{Key: mark.NewKey(identity)}
 	return w
 }
 
-// Required is the marks that a transaction must find in the store: this gateway's, those that they do not imply, and those that it should name.
+// Required is the marks that a transaction must find in the store: all that the gateway knows.
 func (w *Witness) Required() []mark.Mark {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	marks := make([]mark.Mark, 0, len(w.own)+len(w.others))
-	for i := range w.own {
-		marks = append(marks, w.own[i].Mark)
-	}
+	return w.known()
+}
+
+func (w *Witness) known() []mark.Mark {
+	marks := slices.AppendSeq(make([]mark.Mark, 0, len(w.writers)+len(w.others)), maps.Values(w.writers))
 	for _, o := range w.others {
-		if !o.found || w.quiet(o) {
-			marks = append(marks, o.Mark)
-		}
+		marks = append(marks, o.Mark)
 	}
 	return marks
 }
@@ -120,11 +148,8 @@ func (w *Witness) Confirmed(own mark.Mark, had []mark.Mark) {
 		return found || s.Writer == own.Writer
 	})
 	for _, m := range had {
-		if o := w.others[m.Writer]; o.Mark == m {
-			o.found = true
-			if w.others[m.Writer] = o; w.quiet(o) {
-				named = append(named, m)
-			}
+		if o := w.others[m.Writer]; o.Mark == m && w.quiet(o) {
+			named = append(named, m)
 		}
 	}
 	clear(w.active)
@@ -134,6 +159,7 @@ func (w *Witness) Confirmed(own mark.Mark, had []mark.Mark) {
 		}
 	}
 	w.own = append(w.own, w.gateway.Sign(own, named))
+	w.writers.add(own)
 	w.confirmed++
 	select {
 	case w.unshown <- struct{}{}:
@@ -141,10 +167,37 @@ func (w *Witness) Confirmed(own mark.Mark, had []mark.Mark) {
 	}
 }
 
-// Show returns nil once the parties have witnessed every transaction that was confirmed before it was called, and Required has their marks.
-func (w *Witness) Show(ctx context.Context) error { return w.pollUnless(w.allShown).wait(ctx) }
+// Found takes marks that one transaction has found together, or stored.
+func (w *Witness) Found(marks []mark.Mark) {
+	found := make(numbers, len(marks))
+	found.add(marks...)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.found = found
+	w.review()
+}
 
-func (w *Witness) allShown() bool { return w.witnessed == w.confirmed }
+func (w *Witness) review() {
+	w.unfound = slices.DeleteFunc(w.unfound, func(p *poll) bool {
+		if !w.found.reach(p.marks) {
+			return false
+		}
+		close(p.found)
+		return true
+	})
+}
+
+// Show succeeds once the parties have witnessed every transaction that was confirmed before it was called, and Required has their marks.
+// Those transactions are settled by any that begins later and succeeds, or else as soon as found is closed.
+func (w *Witness) Show(ctx context.Context) (found <-chan struct{}, _ error) {
+	var shown *poll
+	if p := w.pollUnless(func() bool { shown = w.shown; return w.allShown() }); p != nil {
+		return p.found, p.wait(ctx)
+	}
+	return shown.found, nil
+}
+
+func (w *Witness) allShown() bool { return w.shown.carries == w.confirmed }
 
 // Refresh asks the parties, unless they have just been heard. It comes before a call's first transaction. Otherwise
 // a gateway that has been away could leave a mark in a stale copy, which would stop the sound one too.
@@ -169,7 +222,7 @@ func (w *Witness) Run(ctx context.Context) {
 		case <-beats:
 			w.pollUnless(func() bool { return time.Since(w.began) < heartbeat/2 })
 		case <-ctx.Done():
-			_ = w.Show(context.WithoutCancel(ctx)) // nothing more can be done for them
+			_, _ = w.Show(context.WithoutCancel(ctx)) // nothing more can be done for them
 			return
 		}
 	}
@@ -183,7 +236,7 @@ func (w *Witness) pollUnless(needless func() bool) *poll {
 		return nil
 	}
 	if p := w.latest; p == nil || p.begun && p.carries < w.confirmed {
-		w.latest = &poll{done: make(chan struct{})}
+		w.latest = &poll{done: make(chan struct{}), found: make(chan struct{}), marks: numbers{}}
 		next, _ := w.parties.Pace()
 		go w.run(w.latest, next)
 	}
@@ -217,7 +270,7 @@ func (w *Witness) run(p *poll, after time.Duration) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), pollLimit)
 	defer cancel()
-	p.err = w.parties.ShowMarks(ctx, &w.gateway, own)
+	p.err = w.parties.ShowMarks(ctx, &w.gateway, own, func() marking.Ear { return w.listen(p) })
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -230,7 +283,11 @@ func (w *Witness) run(p *poll, after time.Duration) {
 	if began.After(w.heard) {
 		w.heard = began
 	}
-	w.witnessed = max(w.witnessed, p.carries)
+	if p.carries >= w.shown.carries {
+		w.shown = p
+	}
+	w.unfound = append(w.unfound[max(len(w.unfound)-pollsAtOnce, 0):], p)
+	w.review()
 	for i := range own {
 		for _, m := range own[i].Found {
 			if w.others[m.Writer].Mark == m {
@@ -240,18 +297,26 @@ func (w *Witness) run(p *poll, after time.Duration) {
 	}
 }
 
+// listen begins a poll's marks with all that are known, since the parties will not repeat those.
+func (w *Witness) listen(p *poll) marking.Ear {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p.marks.add(w.known()...)
+	return func(list []mark.Tagged) { w.hear(p, list) }
+}
+
 // hear takes a party's list, up to the first mark that it has made up.
-func (w *Witness) hear(list []mark.Tagged) {
+func (w *Witness) hear(p *poll, list []mark.Tagged) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for i := range list {
 		m := list[i].Mark
-		if w.others[m.Writer].Reaches(m) || slices.ContainsFunc(w.own, func(s mark.Signed) bool { return s.Reaches(m) }) {
-			continue
+		if !w.others[m.Writer].Reaches(m) && !w.writers[m.Writer].Reaches(m) {
+			if !w.gateway.Made(&list[i]) {
+				return
+			}
+			w.others[m.Writer] = other{Mark: m, heard: w.now}
 		}
-		if !w.gateway.Made(&list[i]) {
-			return
-		}
-		w.others[m.Writer] = other{Mark: m, heard: w.now}
+		p.marks.add(m)
 	}
 }
