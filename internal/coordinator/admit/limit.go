@@ -124,7 +124,7 @@ func (l *Limit) Observe(now time.Duration, s Sample, door Level) {
 	}
 	company := float64(max(s.Company, l.held)) // the first calls of a leap had little
 	l.size, l.pressedUntil = min(l.size, company), now+idleAfter
-	l.move(now, min(company*ratio+step, l.size), part)
+	l.move(now, min(company*ratio+step, l.size), min(part/ratio, 1/gain))
 }
 
 func (l *Limit) move(now time.Duration, to, part float64) {

@@ -74,6 +74,13 @@ func (b *batch) giveBackRoom() {
 	}
 }
 
+// took tells the window how long some tasks have taken, which are at a stage.
+func (b *batch) took(tasks []*task, stage service.Stage) {
+	if b.goal == job.ToSign {
+		b.window.took(b.admitted, tasks[0].watch.lap(time.Now(), nil, stage), len(tasks))
+	}
+}
+
 // split moves some tasks, which are in the batch's order, to a batch of their own.
 func (b *batch) split(tasks []*task) *batch {
 	left := tasks
@@ -197,8 +204,8 @@ func (b *batch) swap(tasks []*task) {
 	storing, cancel := context.WithTimeout(context.Background(), answerWithin)
 	defer cancel()
 	rows, err := b.store.Swap(storing, b.namespace, writes)
-	if b.goal == job.ToSign && (b.rounds == 1 && err == nil || storing.Err() != nil) {
-		b.window.took(b.admitted, tasks[0].watch.lap(time.Now(), nil, stage), b.parties.Floor(), len(tasks))
+	if storing.Err() != nil {
+		b.took(tasks, stage)
 	}
 	if err != nil {
 		failure := Result{Refusal: storeFailed(err), FromStore: true}
@@ -262,7 +269,6 @@ func (b *batch) release(results []Result) {
 			}
 		}
 	}
-	b.giveBackRoom()
 	for i, t := range b.tasks {
 		if !t.ended && b.late.has(verdicts[i]) {
 			b.end(t, results[i])
@@ -273,6 +279,10 @@ func (b *batch) release(results []Result) {
 			b.end(t, give(results[i]))
 		}
 	}
+	if b.rounds == 1 {
+		b.took(b.tasks, service.Replying)
+	}
+	b.giveBackRoom()
 }
 
 // mayGive is consult for some tasks. A cancel goes past a freeze.
@@ -433,9 +443,8 @@ func (b *batch) hear(t *task, call *service.Call) {
 	case no.Code == service.Denied && call.Op == service.Sign && t.Approval.Mark != "" && call.Approval == nil:
 		b.end(t, Result{Refusal: &service.Refusal{Code: no.Code, Message: no.Message + otherEpoch}, FromParties: true})
 	default:
-		// An old job may be refused again and again for its key's or its cell's sake.
-		if no.Code == service.Retry && b.goal == job.ToSign && t.Age(time.Now()) < answerWithin {
-			b.window.refused()
+		if no.Overloaded {
+			b.window.overloaded()
 		}
 		b.end(t, Result{Refusal: no, FromParties: true})
 	}

@@ -103,7 +103,7 @@ type Gateway struct {
 // New returns a gateway, which holds nothing that needs closing.
 func New(s Store, namespace string, parties Parties) *Gateway {
 	g := &Gateway{store: s, namespace: namespace, space: s.Space(namespace), parties: parties, rights: rights.NewAsker(parties.FindAll, answerWithin)}
-	g.window = window{begin: g.begin, born: time.Now(), size: restingWindow}
+	g.window = window{begin: g.begin, floor: parties.Floor, born: time.Now()}
 	return g
 }
 

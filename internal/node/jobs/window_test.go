@@ -69,8 +69,10 @@ func (p *plant) Submit(calls []*service.Call) {
 		switch {
 		case string(call.Message) == p.stuck:
 			wait = 700 * time.Millisecond
+		case p.refuses != nil:
+			call.Refusal = p.refuses(call)
 		case wait > p.door:
-			call.Refusal, wait = &service.Refusal{Code: service.Retry}, 0
+			call.Refusal, wait = &service.Refusal{Code: service.Retry, Overloaded: true}, 0
 		default:
 			p.free = time.Now().Add(wait + p.signing)
 		}
@@ -169,6 +171,20 @@ func TestJobsGoOnSoonAfterThePartiesHaveRefusedThemAll(t *testing.T) {
 		p.free = time.Now().Add(400 * time.Millisecond)
 		if p.offer(g, 20_000, 3*time.Second); p.inTime < 80_000-20_000*0.8 {
 			t.Errorf("%d of 80,000 were in time", p.inTime)
+		}
+	})
+}
+
+func TestARetryForAnotherCauseIsNoOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlant(t, 0, 0)
+		p.away, p.refuses = 280*time.Millisecond, func(*service.Call) *service.Refusal { return &service.Refusal{Code: service.Retry} }
+		g := jobs.New(p, "ours", p)
+		p.want("retry", sign(g))
+		time.Sleep(300 * time.Millisecond)
+		p.refuses = nil
+		if p.offer(g, 1200, 2*time.Second); p.signed != 2400 {
+			t.Errorf("%d of 2,400 were signed", p.signed)
 		}
 	})
 }

@@ -46,6 +46,8 @@ type Refusal struct {
 	OfKey bool
 	// Absent goes with Retry. It is the parties without which no key can be made, and that are out of reach.
 	Absent ident.PartySet
+	// Overloaded goes with Retry. The cell has no room, so fewer calls would fare better.
+	Overloaded bool
 	// Unfinished is for a job's lookup. The job has no outcome, and gets none until somebody signs or cancels it.
 	Unfinished bool
 }
