@@ -4,10 +4,10 @@
 
 Three parties are killed, and a fourth's results are made read-only. A lookup gives the job's signature, and its repeat does not. It is new in 0.9.0.
 
-**Cause.** A cell with under four ready parties gives no stamp, and `batch.makeIDs` wants one before it reads the store.
+**Cause.** A cell with under four ready parties gives no stamp, and `batch.makeIDs` wanted one before it read the store.
 
-**Left to try.** Read the store without one.
+**Fix.** With no stamp, a job's first write is only a read. A job that the store lacks gets `retry`, and binds no name.
 
-**Test.** `test/open/testdata/campaign/finished-job-needs-a-stamp.mjs`.
+**Test.** `TestAFinishedJobNeedsNoStamp` in `internal/node/jobs`.
 
-State: open
+State: fixed

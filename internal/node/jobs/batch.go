@@ -30,6 +30,8 @@ const (
 	otherEpoch = "; this approval is of another cluster or epoch, so give the approver the latest manifest, and ask it again"
 )
 
+var noStamp = refused(service.Retry, "too few parties are up; try again shortly")
+
 // batch takes some of an order's jobs through their steps together, on one goroutine. Those that would hold the others up go on in another.
 type batch struct {
 	*Gateway
@@ -152,26 +154,28 @@ func (b *batch) record() {
 // writers lists the tasks that need the store. None writes never_signed for a job that
 // may have an approval, since that holds under IDs which the store never sees (rule 28).
 func (b *batch) writers() []*task {
-	for _, t := range b.tasks {
-		if t.ended || !t.Denying() {
-			continue
-		}
-		word := t.word
-		if word == nil { // a call to sign is finishing another's cancel, and may have been answered
-			asking, cancel := context.WithTimeout(context.Background(), answerWithin)
-			found, _ := b.consult(asking, service.GetKey{ID: t.Key, Path: t.Path})
-			cancel()
-			word = &found[0]
-		}
+	denying := slices.DeleteFunc(b.at(job.Store), func(t *task) bool { return !t.Denying() })
+	var words []service.Finding
+	switch {
+	case len(denying) == 0:
+	case b.goal == job.ToWithdraw:
+		words = []service.Finding{*denying[0].word}
+	default: // a call to sign is finishing others' cancels, and may have been answered
+		asking, cancel := context.WithTimeout(context.Background(), answerWithin)
+		defer cancel()
+		words, _ = b.consult(asking, keysOf(denying)...)
+	}
+	for i, word := range words {
 		if word.Refusal != nil {
-			b.end(t, Result{Refusal: word.Refusal})
+			b.end(denying[i], Result{Refusal: word.Refusal})
 		} else if word.Supervised {
-			t.Withdraw()
+			denying[i].Withdraw()
 		}
 	}
 	return b.at(job.Store)
 }
 
+// makeIDs may have no stamp. A job's first write is then only a read, since one that has ended needs none.
 func (b *batch) makeIDs() {
 	tasks := b.at(job.MakeID)
 	if len(tasks) == 0 {
@@ -181,10 +185,13 @@ func (b *batch) makeIDs() {
 	prefix := stamp.String() + "."
 	now := time.Now()
 	for _, t := range tasks {
-		if open {
+		switch {
+		case open:
 			t.TakeID(prefix + t.NewName(now) + t.Approval.Mark)
-		} else {
-			b.end(t, refused(service.Retry, "too few parties are up; try again shortly"))
+		case t.row == nil:
+			t.TakeID("")
+		default:
+			b.end(t, noStamp)
 		}
 	}
 }
@@ -234,6 +241,9 @@ func (b *batch) swap(tasks []*task) {
 func (b *batch) takeUp(t *task, row *store.Row) (_ Result, final bool) {
 	if err := faultOf(row); err != nil {
 		return mismatched(err), true
+	}
+	if row.ID == "" {
+		return noStamp, true
 	}
 	err := t.Stored(row.State)
 	switch {
@@ -289,11 +299,7 @@ func (b *batch) release(results []Result) {
 func (b *batch) mayGive(ctx context.Context, tasks []*task) (each []*service.Refusal, all *service.Refusal) {
 	enter(service.Asking, tasks...)
 	defer enter(service.Witnessing, tasks...)
-	keys := make([]service.GetKey, len(tasks))
-	for i, t := range tasks {
-		keys[i] = service.GetKey{ID: t.Key, Path: t.Path}
-	}
-	found, all := b.consult(ctx, keys...)
+	found, all := b.consult(ctx, keysOf(tasks)...)
 	for _, f := range found {
 		if b.goal == job.ToSign {
 			f.Refusal = f.ToSign()
@@ -301,6 +307,14 @@ func (b *batch) mayGive(ctx context.Context, tasks []*task) (each []*service.Ref
 		each = append(each, f.Refusal)
 	}
 	return each, all
+}
+
+func keysOf(tasks []*task) []service.GetKey {
+	keys := make([]service.GetKey, len(tasks))
+	for i, t := range tasks {
+		keys[i] = service.GetKey{ID: t.Key, Path: t.Path}
+	}
+	return keys
 }
 
 // round is some calls to the parties.

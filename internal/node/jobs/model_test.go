@@ -41,6 +41,7 @@ type world struct {
 	frozen    bool      // likewise
 	approver  bool      // a policy names one
 	downSince time.Time // of cell 0, unless zero
+	stampless bool      // too few parties can sign
 	questions int
 	row       store.Row
 	stored    map[string]bool // the IDs that the row has had
@@ -117,9 +118,9 @@ func (w *world) Swap(_ context.Context, _ string, writes []store.Write) (rows []
 	return slices.Repeat([]store.Row{w.row}, len(writes)), nil
 }
 
-func (w *world) Stamp() (stamp ident.Stamp, _ bool) {
-	w.locked(func() { stamp.Cell = w.cell })
-	return stamp, true
+func (w *world) Stamp() (stamp ident.Stamp, open bool) {
+	w.locked(func() { stamp.Cell, open = w.cell, !w.stampless })
+	return stamp, open
 }
 
 func (w *world) Floor() time.Duration { return 0 }
@@ -370,6 +371,31 @@ func TestAJobThatMayHaveAnApprovalIsOnlyWithdrawn(t *testing.T) {
 			w.want("withdrawn", cancel(g))
 		})
 	}
+}
+
+func TestJobsThatFinishOthersCancelsShareOneQuestion(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		w.begin(g)
+		w.row.ID = strings.Replace(w.row.ID, ".", "$", 1)
+		w.trip = 100 * time.Millisecond
+		for _, result := range g.Sign(time.Now(), slices.Repeat([]jobs.Request{payout}, 40)) {
+			w.want("cancelled", result)
+		}
+	})
+}
+
+func TestAFinishedJobNeedsNoStamp(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		w.stampless = true
+		if w.want("retry", sign(g)); w.row.ID != "" {
+			t.Errorf("the job has ID %q", w.row.ID)
+		}
+		w.stampless = false
+		w.want("signed", sign(g))
+		w.stampless = true
+		w.want("signed", sign(g))
+		w.want("id_conflict", signAnother(g))
+	})
 }
 
 func TestAJobThatAnEarlierReleaseClosedGivesNoSignature(t *testing.T) {

@@ -51,7 +51,11 @@ func (w *window) leave(jobs int) {
 func (w *window) fill() {
 	var begun, shed []*order
 	now := time.Since(w.born)
-	size := w.limit.Size(now, int(restingRate*(w.trips()+timing.LongQueue).Seconds()))
+	resting := int(restingRate * (w.trips() + timing.LongQueue).Seconds())
+	size := w.limit.Size(now, resting)
+	if !w.limit.Pressed(now) && w.waiting.Level(now) != admit.Shedding { // a failover to distant parties needs more room at once
+		size = max(size, resting)
+	}
 	for w.waiting.Len() > 0 && w.limit.Held() < size {
 		if o := w.waiting.Next(); o.ctx.Err() == nil {
 			begun = append(begun, o)
