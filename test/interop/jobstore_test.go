@@ -67,6 +67,8 @@ func (w *witness) Confirmed(own mark.Mark, _ []mark.Mark) { w.marks.Store(own.Wr
 
 func (w *witness) Found(marks []mark.Mark) { w.found.Store(&marks) }
 
+func (w *witness) Hurried() bool { return false }
+
 func (w *witness) Crowd() int { return w.crowd }
 
 func makeStore(t testing.TB, cfg config.Jobs) jobStore {

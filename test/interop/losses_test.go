@@ -1,6 +1,7 @@
 package interop_test
 
 import (
+	"context"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -346,14 +347,31 @@ func TestAStoreIsVerifiedOnlyIfItHasEveryMark(t *testing.T) {
 	inEachStore(t, func(t *testing.T, s jobStore) {
 		s.want("1:", "ours", offer("a", "", "1", ""))
 		s.another().want("1:", "ours", offer("b", "", "1", ""))
-		for _, s.witness.crowd = range []int{0, 99} {
-			s.must(s.Verify(t.Context(), "ours"))
-		}
+		s.must(s.Verify(t.Context(), "ours"))
 		s.witness.Confirmed(mark.Mark{Writer: mark.Writer{9}, Number: 1, Time: time.Now().UnixMicro()}, nil)
-		for _, s.witness.crowd = range []int{0, 99} {
-			if err := s.Verify(t.Context(), "ours"); !errors.Is(err, store.ErrLost) {
-				t.Errorf("with another copy's mark it gave %v", err)
-			}
+		if err := s.Verify(t.Context(), "ours"); !errors.Is(err, store.ErrLost) {
+			t.Errorf("with another copy's mark it gave %v", err)
 		}
 	})
+}
+
+func TestATransactionSaysHowFarEachWriterHasCome(t *testing.T) {
+	t.Parallel()
+	theirs := startPostgres(t).makeStore(postgresPort)
+	theirs.want("1:", "ours", offer("a", "", "1", ""))
+	ours := openStore(t, theirs.cfg)
+	ours.witness.Confirmed(theirs.witness.Required()[0], nil)
+	theirs.want("1:", "ours", offer("b", "", "1", ""))
+	latest := theirs.witness.Required()[0]
+	probing, stop := context.WithCancel(t.Context())
+	defer stop()
+	go theirs.Watch(probing)
+	for first := theirs.witness.found.Load(); theirs.witness.found.Load() == first; { // until a probe has raised only the open partition's number
+		time.Sleep(10 * time.Millisecond)
+	}
+	for _, transact := range []func(){func() { ours.must(ours.Verify(t.Context(), "ours")) }, func() { ours.want("1:", "ours", offer("c", "", "1", "")) }} {
+		if transact(); (*ours.witness.found.Load())[0].Number != latest.Number {
+			t.Errorf("it found %v, and the writer's last mark is %v", *ours.witness.found.Load(), latest)
+		}
+	}
 }

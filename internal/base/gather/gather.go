@@ -21,6 +21,8 @@ const (
 	sharedFor = 10
 	// Where one round runs at a time, the next waits for this part of it. Its callers may soon be back, and would otherwise wait for a whole round.
 	returnPart = 8
+	// hurry divides the gaps of a queue that is hurried.
+	hurry = 4
 )
 
 // Queue gathers items. Set its fields before its first use.
@@ -34,6 +36,8 @@ type Queue[Item, Result any] struct {
 	Gap time.Duration
 	// Crowded, if set, lowers Rounds and raises the gap, for a server that other queues use too.
 	Crowded func() (rounds int, gap time.Duration)
+	// Hurried, if set, says that callers have less time for company.
+	Hurried func() bool
 	// Backlog is the most items that one owner may have waiting, so that none shuts the others out.
 	Backlog int
 	// Stall is how long all rounds may be stuck before new callers are turned away.
@@ -44,11 +48,12 @@ type Queue[Item, Result any] struct {
 	turns   list.List         // of those
 	items   int               // that wait
 	running int
-	begun   time.Time // the latest round
-	next    time.Time // before which only a full round begins
-	shared  time.Time // until when callers count as overlapping
-	spared  int       // of Rounds, for the crowd
-	timed   bool      // a timer will call start
+	begun   time.Time     // the latest round
+	next    time.Time     // before which only a full round begins
+	shared  time.Time     // until when callers count as overlapping
+	quick   time.Duration // about the least that a round has lately taken
+	spared  int           // of Rounds, for the crowd
+	timed   bool          // a timer will call start
 }
 
 type owner struct {
@@ -169,6 +174,12 @@ func (q *Queue[Item, Result]) pace(items int) {
 		rounds, least := q.Crowded()
 		q.spared, gap = max(q.Rounds-rounds, 0), max(gap, least*2*smallRound/time.Duration(smallRound+max(items, smallRound)))
 	}
+	if q.Hurried != nil && q.Hurried() {
+		gap /= hurry
+	}
+	if rounds := q.Rounds - q.spared; rounds > 1 { // or a distant server's would all begin together, and the next wait for a whole trip
+		gap = max(gap, q.quick/time.Duration(rounds))
+	}
 	q.next = q.begun.Add(gap)
 }
 
@@ -206,8 +217,10 @@ func (q *Queue[Item, Result]) serve(callers []*caller[Item, Result], count int) 
 	for _, c := range callers {
 		items = append(items, c.items...)
 	}
+	began := time.Now()
 	results, err := q.Serve(items)
 	q.mu.Lock()
+	q.quick = min(time.Since(began), q.quick*9/8+time.Millisecond)
 	q.running--
 	if now := time.Now(); q.Rounds == 1 && now.Before(q.shared.Add(now.Sub(q.begun))) && q.next.Before(now) {
 		q.next = now.Add(min(now.Sub(q.begun)/returnPart, q.Gap))

@@ -39,6 +39,45 @@ func (e *echo) sizes() (sizes []int) {
 	return sizes
 }
 
+// longestWait is that of callers who come a millisecond apart.
+func (e *echo) longestWait(t *testing.T) (longest time.Duration) {
+	var callers sync.WaitGroup
+	for i := range 3000 {
+		callers.Go(func() {
+			began := time.Now()
+			_, _ = e.Do(t.Context(), "", []int{i}) // a refusal would be quick
+			e.noting.Lock()
+			defer e.noting.Unlock()
+			if i > 2000 {
+				longest = max(longest, time.Since(began))
+			}
+		})
+		time.Sleep(time.Millisecond)
+	}
+	callers.Wait()
+	return longest
+}
+
+func TestADistantServersRoundsAreEvenlySpaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newEcho(80 * time.Millisecond)
+		e.Rounds = 4
+		if longest := e.longestWait(t); longest > 100*time.Millisecond {
+			t.Errorf("a caller waited %v", longest)
+		}
+	})
+}
+
+func TestAHurriedQueueWaitsLessForCompany(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newEcho(time.Millisecond)
+		e.Crowded, e.Hurried = func() (int, time.Duration) { return 1, 20 * time.Millisecond }, func() bool { return true }
+		if longest := e.longestWait(t); longest > 6*time.Millisecond {
+			t.Errorf("a caller waited %v", longest)
+		}
+	})
+}
+
 func TestCallersShareRoundsAndGetTheirOwnResults(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := newEcho(time.Millisecond)

@@ -498,6 +498,34 @@ func TestAPollIsSettledByOneTransactionThatFindsAllItsMarks(t *testing.T) {
 	}
 }
 
+// paced is parties whose next batch is always a second away, and whose polls take a time.
+type paced struct{ trip time.Duration }
+
+func (paced) Pace() (_, _ time.Duration) { return time.Second, time.Second }
+
+func (p paced) ShowMarks(context.Context, *marking.Gateway, []mark.Signed, func() marking.Ear) error {
+	time.Sleep(p.trip)
+	return nil
+}
+
+func TestAPollToDistantPartiesWaitsForNoBatch(t *testing.T) {
+	for trip, want := range map[time.Duration]time.Duration{time.Millisecond: time.Second, 70 * time.Millisecond: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			w := witness.New("ours", paced{trip})
+			var waited time.Duration
+			for number := range uint64(2) {
+				began := time.Now()
+				w.Confirmed(mark.Mark{Number: number + 1}, nil)
+				_ = show(t, w)
+				waited = time.Since(began) - trip
+			}
+			if waited != want {
+				t.Errorf("a poll of %v waited %v", trip, waited)
+			}
+		})
+	}
+}
+
 func isClosed(c <-chan struct{}) bool {
 	select {
 	case <-c:

@@ -93,8 +93,11 @@ func (w *window) took(a admission, times service.Times, jobs int) {
 		w.quickest = first
 	}
 	now := time.Since(w.born)
-	sample := admit.Sample{Weight: jobs, Company: a.company, Took: times.Total() - times.In(service.Room), Trips: w.trips() + times.In(service.Hedged)}
-	door := w.waiting.Level(now)
+	trips, door := w.trips()+times.In(service.Hedged), w.waiting.Level(now)
+	wait := max(times.Total()-times.In(service.Room)-trips, 0)
+	// The limit grows by the part of a call's time that is to spare, which long trips would make tiny.
+	trips = min(trips, timing.LongQueue)
+	sample := admit.Sample{Weight: jobs, Company: a.company, Took: trips + wait, Trips: trips}
 	if now < w.shedUntil {
 		door, sample.Trips = admit.Shedding, 0
 	}

@@ -153,6 +153,18 @@ func TestAFailoverToDistantPartiesIsNoOverload(t *testing.T) {
 	})
 }
 
+func TestADistantGatewaySoonHasRoomForTwiceItsLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlant(t, 0, 0)
+		p.away, p.trip, p.commits.Rounds = 300*time.Millisecond, 140*time.Millisecond, 4
+		g := jobs.New(p, "ours", p)
+		p.offer(g, 7000, 2*time.Second)
+		if p.offer(g, 14_000, 3*time.Second); p.signed < 56_000*97/100 {
+			t.Errorf("%d of 56,000 were signed", p.signed)
+		}
+	})
+}
+
 func TestADiskThatStallsNowAndThenIsNoOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPlant(t, 20*time.Microsecond, 0)

@@ -19,6 +19,8 @@ type Witness interface {
 	Found([]mark.Mark)
 	// Crowd is about how many other gateways are committing.
 	Crowd() int
+	// Hurried reports whether jobs have little time to wait for company.
+	Hurried() bool
 }
 
 // writers are a store's that are free. The last to be used goes next, so that the parties have few to remember.

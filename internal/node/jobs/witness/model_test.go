@@ -128,7 +128,7 @@ func (db *database) has(known marks) bool {
 	return known[0] <= db.marks[0] && known[1] <= db.marks[1] && known[2] <= db.marks[2]
 }
 
-// verify gives the call's outcome if some copy has all the marks. It stores none.
+// verify gives the call's outcome if some copy has all the marks. It stores none. No copy loses any, so this also stands for finding them during the poll.
 func (m model) verify(s state, i int, visit func(state, string)) {
 	g := &s.gateways[i]
 	if known := m.sought(g); m.slip == unverified || s.copies[0].has(known) || s.copied && s.copies[1].has(known) {

@@ -30,6 +30,8 @@ const (
 	// A writer of which nothing new has been heard for quietFor may have ended. Marks then name its last,
 	// so that the parties drop that. They name any while the parties' list is nearly full.
 	quietFor, nearlyFull = 10 * time.Second, wire.MaxStoreMarks * 3 / 4
+	// A poll that takes farPoll shows that jobs' trips take most of their time.
+	farPoll = 45 * time.Millisecond
 	// activeFor is how long a gateway counts in the crowd.
 	activeFor = 100 * time.Millisecond
 )
@@ -37,7 +39,7 @@ const (
 // Parties is [router.Epochs].
 type Parties interface {
 	ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed, listen func() marking.Ear) error
-	// Pace says when batches next go to the parties. Polls go with them, so that all gateways' share a sync.
+	// Pace says when batches next go to the parties. Polls go with them, so that all gateways' share a sync, unless jobs are in a hurry.
 	Pace() (next, period time.Duration)
 }
 
@@ -59,6 +61,7 @@ type Witness struct {
 	latest       *poll             // unless it has ended
 	shown        *poll             // of those that have succeeded, the one that carried most
 	unfound      []*poll           // those whose marks no transaction has yet found
+	distant      bool              // the latest poll took farPoll
 	found        numbers           // by the latest transaction
 }
 
@@ -90,6 +93,7 @@ type other struct {
 
 // poll is one trip to the parties, which all the transactions before it share.
 type poll struct {
+	timer   *time.Timer // that begins it
 	begun   bool
 	carries uint64 // as Witness.confirmed
 	done    chan struct{}
@@ -132,6 +136,13 @@ func (w *Witness) Crowd() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return len(w.active)
+}
+
+// Hurried reports whether the parties are so far that jobs have no time to wait for company.
+func (w *Witness) Hurried() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.distant
 }
 
 // Confirmed takes the mark of a transaction that is durable, and what Required gave for it.
@@ -192,6 +203,9 @@ func (w *Witness) review() {
 func (w *Witness) Show(ctx context.Context) (found <-chan struct{}, _ error) {
 	var shown *poll
 	if p := w.pollUnless(func() bool { shown = w.shown; return w.allShown() }); p != nil {
+		if w.Hurried() && p.timer.Stop() {
+			go w.run(p)
+		}
 		return p.found, p.wait(ctx)
 	}
 	return shown.found, nil
@@ -236,9 +250,9 @@ func (w *Witness) pollUnless(needless func() bool) *poll {
 		return nil
 	}
 	if p := w.latest; p == nil || p.begun && p.carries < w.confirmed {
-		w.latest = &poll{done: make(chan struct{}), found: make(chan struct{}), marks: numbers{}}
+		p = &poll{done: make(chan struct{}), found: make(chan struct{}), marks: numbers{}}
 		next, _ := w.parties.Pace()
-		go w.run(w.latest, next)
+		w.latest, p.timer = p, time.AfterFunc(next, func() { w.run(p) })
 	}
 	return w.latest
 }
@@ -255,9 +269,8 @@ func (p *poll) wait(ctx context.Context) error {
 	}
 }
 
-func (w *Witness) run(p *poll, after time.Duration) {
+func (w *Witness) run(p *poll) {
 	defer close(p.done)
-	time.Sleep(after)
 	w.polling <- struct{}{}
 	defer func() { <-w.polling }()
 
@@ -281,7 +294,7 @@ func (w *Witness) run(p *poll, after time.Duration) {
 		return
 	}
 	if began.After(w.heard) {
-		w.heard = began
+		w.heard, w.distant = began, time.Since(began) > farPoll
 	}
 	if p.carries >= w.shown.carries {
 		w.shown = p
