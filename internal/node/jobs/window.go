@@ -98,8 +98,8 @@ func (w *window) took(a admission, times service.Times, jobs int) {
 	// The limit grows by the part of a call's time that is to spare, which long trips would make tiny.
 	trips = min(trips, timing.LongQueue)
 	sample := admit.Sample{Weight: jobs, Company: a.company, Took: trips + wait, Trips: trips}
-	if now < w.shedUntil {
-		door, sample.Trips = admit.Shedding, 0
+	if now < w.shedUntil { // those that it has refused would have been late
+		door, sample.Trips, sample.Took = admit.Shedding, 0, max(sample.Took, timing.Promise*2/3)
 	}
 	w.limit.Observe(now, sample, door)
 }
