@@ -11,7 +11,7 @@ import (
 )
 
 // restingRate is the jobs a second for which a window at rest has room.
-const restingRate = 8000
+const restingRate = 16_000
 
 var noRoom = refused(service.Retry, "this gateway has more jobs than it can sign in time; send fewer, or use another")
 
@@ -51,9 +51,9 @@ func (w *window) leave(jobs int) {
 func (w *window) fill() {
 	var begun, shed []*order
 	now := time.Since(w.born)
-	resting := int(restingRate * (w.trips() + timing.LongQueue).Seconds())
+	resting := int(restingRate * w.trips().Seconds())
 	size := w.limit.Size(now, resting)
-	if !w.limit.Pressed(now) && w.waiting.Level(now) != admit.Shedding { // a failover to distant parties needs more room at once
+	if !w.limit.Pressed(now) && !w.limit.Queued(now) { // with long trips it would grow too slowly after a failover or a stall
 		size = max(size, resting)
 	}
 	for w.waiting.Len() > 0 && w.limit.Held() < size {
@@ -75,8 +75,8 @@ func (w *window) fill() {
 	}
 }
 
-// trips is what a job takes however few there are: two writes, each of which may wait for half of another, a signature and a poll.
-func (w *window) trips() time.Duration { return 3*w.quickest + w.floor()*3/2 }
+// trips is what a job takes however few there are: two writes, a signature and a poll, and their waits for company.
+func (w *window) trips() time.Duration { return 2*w.quickest + w.floor()*3/2 + timing.Heartbeat }
 
 // overloaded notes that the coordinator has had no room for a job, whose row is thus wasted.
 func (w *window) overloaded() {
@@ -93,11 +93,8 @@ func (w *window) took(a admission, times service.Times, jobs int) {
 		w.quickest = first
 	}
 	now := time.Since(w.born)
-	trips, door := w.trips()+times.In(service.Hedged), w.waiting.Level(now)
-	wait := max(times.Total()-times.In(service.Room)-trips, 0)
-	// The limit grows by the part of a call's time that is to spare, which long trips would make tiny.
-	trips = min(trips, timing.LongQueue)
-	sample := admit.Sample{Weight: jobs, Company: a.company, Took: trips + wait, Trips: trips}
+	sample := admit.Sample{Weight: jobs, Company: a.company, Took: times.Total() - times.In(service.Room), Trips: w.trips() + times.In(service.Hedged)}
+	door := w.waiting.Level(now)
 	if now < w.shedUntil { // those that it has refused would have been late
 		door, sample.Trips, sample.Took = admit.Shedding, 0, max(sample.Took, timing.Promise*2/3)
 	}
