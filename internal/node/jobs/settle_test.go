@@ -145,6 +145,8 @@ func (r *run) Verify(context.Context, string) (err error) {
 	return err
 }
 
+func (*copies) Outlook() service.Outlook { return service.Outlook{} }
+
 func (*copies) Pace() (_, _ time.Duration) { return 0, 0 }
 
 func (c *copies) ShowMarks(_ context.Context, g *marking.Gateway, marks []mark.Signed, listen func() marking.Ear) (err error) {
@@ -501,6 +503,8 @@ func TestAPollIsSettledByOneTransactionThatFindsAllItsMarks(t *testing.T) {
 // paced is parties whose next batch is always a second away, and whose polls take a time.
 type paced struct{ trip time.Duration }
 
+func (p paced) Outlook() service.Outlook { return service.Outlook{Floor: 2 * p.trip} }
+
 func (paced) Pace() (_, _ time.Duration) { return time.Second, time.Second }
 
 func (p paced) ShowMarks(context.Context, *marking.Gateway, []mark.Signed, func() marking.Ear) error {
@@ -511,16 +515,10 @@ func (p paced) ShowMarks(context.Context, *marking.Gateway, []mark.Signed, func(
 func TestAPollToDistantPartiesWaitsForNoBatch(t *testing.T) {
 	for trip, want := range map[time.Duration]time.Duration{time.Millisecond: time.Second, 70 * time.Millisecond: 0} {
 		synctest.Test(t, func(t *testing.T) {
-			w := witness.New("ours", paced{trip})
-			var waited time.Duration
-			for number := range uint64(2) {
-				began := time.Now()
-				w.Confirmed(mark.Mark{Number: number + 1}, nil)
-				_ = show(t, w)
-				waited = time.Since(began) - trip
-			}
-			if waited != want {
-				t.Errorf("a poll of %v waited %v", trip, waited)
+			w, began := witness.New("ours", paced{trip}), time.Now()
+			w.Confirmed(mark.Mark{Number: 1}, nil)
+			if err := show(t, w); err != nil || time.Since(began) != want+trip {
+				t.Errorf("with a trip of %v, it took %v: %v", trip, time.Since(began), err)
 			}
 		})
 	}

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/marking"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/mark"
 )
@@ -30,8 +32,8 @@ const (
 	// A writer of which nothing new has been heard for quietFor may have ended. Marks then name its last,
 	// so that the parties drop that. They name any while the parties' list is nearly full.
 	quietFor, nearlyFull = 10 * time.Second, wire.MaxStoreMarks * 3 / 4
-	// A poll that takes farPoll shows that jobs' trips take most of their time.
-	farPoll = 45 * time.Millisecond
+	// Jobs are in a hurry once the parties' distance costs a signature far, unless so many gateways would swamp the store and the parties.
+	far, many = 2 * timing.Spacing, 12
 	// activeFor is how long a gateway counts in the crowd.
 	activeFor = 100 * time.Millisecond
 )
@@ -41,6 +43,7 @@ type Parties interface {
 	ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed, listen func() marking.Ear) error
 	// Pace says when batches next go to the parties. Polls go with them, so that all gateways' share a sync, unless jobs are in a hurry.
 	Pace() (next, period time.Duration)
+	Outlook() service.Outlook
 }
 
 // Witness is safe for concurrent use.
@@ -61,7 +64,6 @@ type Witness struct {
 	latest       *poll             // unless it has ended
 	shown        *poll             // of those that have succeeded, the one that carried most
 	unfound      []*poll           // those whose marks no transaction has yet found
-	distant      bool              // the latest poll took farPoll
 	found        numbers           // by the latest transaction
 }
 
@@ -139,11 +141,7 @@ func (w *Witness) Crowd() int {
 }
 
 // Hurried reports whether the parties are so far that jobs have no time to wait for company.
-func (w *Witness) Hurried() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.distant
-}
+func (w *Witness) Hurried() bool { return w.parties.Outlook().Floor >= far && w.Crowd() < many }
 
 // Confirmed takes the mark of a transaction that is durable, and what Required gave for it.
 func (w *Witness) Confirmed(own mark.Mark, had []mark.Mark) {
@@ -294,7 +292,7 @@ func (w *Witness) run(p *poll) {
 		return
 	}
 	if began.After(w.heard) {
-		w.heard, w.distant = began, time.Since(began) > farPoll
+		w.heard = began
 	}
 	if p.carries >= w.shown.carries {
 		w.shown = p
