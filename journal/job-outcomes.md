@@ -1,6 +1,6 @@
 # Every answer about a job is settled, and every job has a twin
 
-**Stands.** It replaces the poll beside the spend in [the witness](job-witness.md), and the choices about twins and prunes in [the layout](job-store-layout.md).
+**Stands.** It replaces the poll beside the spend in [the witness](job-witness.md), and the choices about twins and prunes in [the layout](job-store-layout.md). The look that follows a poll is [now mostly saved](jobs-across-sites.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Where a job's time goes, and a window that goes by all of it
 
-**Stands.** It changes the window and the commits' pace of [faster jobs](faster-jobs.md).
+**Stands,** but for the window, which has [given way to the coordinators' limit](jobs-across-sites.md#overload). It changes the commits' pace of [faster jobs](faster-jobs.md).
 
 ## The problem
 
