@@ -175,7 +175,9 @@ func TestATokenThatMayOnlyReadChangesNothing(t *testing.T) {
 
 type unwitnessedStore struct{ jobs.Store }
 
-func (unwitnessedStore) Show(context.Context) (<-chan struct{}, error) { return nil, errors.ErrUnsupported }
+func (unwitnessedStore) Show(context.Context) (<-chan struct{}, error) {
+	return nil, errors.ErrUnsupported
+}
 
 func TestNoListingIsGivenFromAStoreThatIsNotWitnessed(t *testing.T) {
 	r := newRig(t, apitest.NewJobStore().In("ours"), func(cfg *apiserver.Config) { cfg.Jobs = unwitnessedStore{cfg.Jobs} })
