@@ -195,6 +195,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Time each call by stage, for the histograms, its reply and the log](stages.md)
 - [Jobs take their steps together, within a window](faster-jobs.md)
 - [Where a job's time goes, and a window that goes by all of it](where-jobs-wait.md)
+- [Jobs across sites: one trip less, and the limit that distance sets](jobs-across-sites.md)
 - [An empty value is refused](api-input.md)
 - [A token must look random](tokens.md)
 - [A balancer's checks use no TLS](balancer.md)

@@ -4,7 +4,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
-- [A finished job gets `retry` while four parties answer, if one cannot sign](finished-job-needs-a-stamp.md)
 - [One job that is sent to a stale copy stops the sound `sqlstore` too](stale-copy-stops-sound-sqlstore.md)
 - [With two cells, a routine restore stops the making of keys](restore-beside-second-cell-makes-no-key.md)
 - [With one dissenting operator, a crashed coordinator's cancels stay in doubt](dissenter-keeps-closed-id-in-doubt.md)
@@ -207,6 +206,10 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With `data_checksums`, a zeroed page had its jobs signed again](zeroed-page-signs-jobs-again.md)
 - [A flipped bit in a migrated job gave wrong answers](migrated-jobs-have-no-checksum.md)
 - [One damaged job kept every other job of its batch from ending](damaged-job-fails-its-whole-batch.md)
+- [A finished job gets `retry` while four parties answer, if one cannot sign](finished-job-needs-a-stamp.md)
+- [After one `retry`, a quiet gateway refused a load that it could sign](one-retry-makes-gateway-refuse-a-burst.md)
+- [Once the lowest cell had refused a poll, any other would do](poll-skips-cells-after-a-refusal.md)
+- [A batch that finished others' cancels asked the parties about each in turn](cancels-of-a-batch-ask-in-turn.md)
 - [A job store that went back during the upgrade from 0.7.0 signed its jobs again](upgrade-forgets-that-store-lost-jobs.md)
 - [After a succession, an unfinished job was denied by the old epoch's policies](old-epoch-denies-unfinished-job.md)
 - [A pruned job was signed again, even one that was `never_signed`](pruned-job-is-signed-again.md)

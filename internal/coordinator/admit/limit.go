@@ -21,7 +21,7 @@ const (
 )
 
 // Limit bounds the weight of the calls that are past a door, from their first step to their answer. An overload
-// then waits at the door, where it is refused before any work. The zero value is at rest. See journal/one-limit.md.
+// then waits at the door, where it is refused before any work. The zero value is at rest.
 //
 // By Little's law, a call's company and its time show the limit that would have met the aim. The limit
 // rises toward that at once. It falls only while every call is late, since a stall delays some and a queue all.
