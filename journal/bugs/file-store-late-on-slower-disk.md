@@ -2,16 +2,19 @@
 
 **Found by** a model tester, on real processes.
 
-Four callers had a median of 390 ms with release 0.7.0, and 137 with 0.6.0. It was 256 ms with 0.8.0, and is 283 now that [a signature's commit is witnessed](../job-outcomes.md), in one run each.
+Four callers had a median of 390 ms with release 0.7.0, and 137 with 0.6.0. It was 256 ms with 0.8.0, and 283 once [a signature's commit was witnessed](../job-outcomes.md). It is now 255. Those are one run each, on quiet cores.
 
 **Cause.** A job takes two commits, and waits for part of another. Each has four syncs: two of SQLite's journal, one of the file, and one to clear the journal. A fifth, of the directory, has gone. The next commit now also waits an eighth of the last one's time, so that the jobs which that one began can end in it.
+
+No order of commits mends it. A job that just misses one takes three, which is 240 ms before it is signed or witnessed. Waiting a quarter of the last commit's time made the median 287.
 
 **To try.** None of these was built.
 
 | Option | Syncs | Catch |
 |---|---|---|
 | `synchronous = NORMAL` | 3 | The journal's checksum covers one byte in 200, and no page number. A power cut could have a torn page rolled back into a sound file. |
-| SQLite's write-ahead log, emptied after each commit | 3 | Truncating it costs the file system's own commit, unless its header is cleared instead. Other files stand beside the store. |
+| That, on a journal that is overwritten after each commit, so that a torn page shows | 3 | The overwriting must follow the commit's last sync, and so needs one of its own. |
+| SQLite's write-ahead log, emptied after each commit | 3 | Truncating it costs the file system's own commit, unless its header is cleared instead. An idle `sqlite3` keeps a lock in that mode, so gateways would need its shared memory, with another file's owner and mode to keep right. This is the likeliest. |
 | A log of new pages, of our own | 2 | `sqlite3` would not replay it, so a `VACUUM` after a crash could lose jobs. |
 | A log of jobs, merged now and then | 1 | The file alone would lack the latest jobs. Only this would also cut the 30 KB that a random name writes. |
 
