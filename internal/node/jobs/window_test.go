@@ -58,7 +58,10 @@ func (p *plant) Swap(ctx context.Context, namespace string, writes []store.Write
 	return p.commits.Do(ctx, namespace, writes)
 }
 
-func (p *plant) Floor() time.Duration { return p.away }
+func (p *plant) Floor() (away time.Duration) {
+	p.locked(func() { away = p.away })
+	return away
+}
 
 // Submit refuses the calls that would queue for long, as a coordinator's door does.
 func (p *plant) Submit(calls []*service.Call) {
@@ -146,7 +149,7 @@ func TestAFailoverToDistantPartiesIsNoOverload(t *testing.T) {
 		p := newPlant(t, 0, 0)
 		g := jobs.New(p, "ours", p)
 		p.offer(g, 10_000, time.Second)
-		p.away = 200 * time.Millisecond
+		p.locked(func() { p.away = 200 * time.Millisecond })
 		if p.offer(g, 10_000, 2*time.Second); p.inTime != 30_000 {
 			t.Errorf("%d of 30,000 were in time", p.inTime)
 		}
