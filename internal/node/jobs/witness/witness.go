@@ -95,7 +95,7 @@ type other struct {
 
 // poll is one trip to the parties, which all the transactions before it share.
 type poll struct {
-	timer   *time.Timer // that begins it
+	hurry   chan struct{} // has a token once it should wait for no batch
 	begun   bool
 	carries uint64 // as Witness.confirmed
 	done    chan struct{}
@@ -170,8 +170,12 @@ func (w *Witness) Confirmed(own mark.Mark, had []mark.Mark) {
 	w.own = append(w.own, w.gateway.Sign(own, named))
 	w.writers.add(own)
 	w.confirmed++
+	offer(w.unshown)
+}
+
+func offer(tokens chan<- struct{}) {
 	select {
-	case w.unshown <- struct{}{}:
+	case tokens <- struct{}{}:
 	default:
 	}
 }
@@ -201,8 +205,8 @@ func (w *Witness) review() {
 func (w *Witness) Show(ctx context.Context) (found <-chan struct{}, _ error) {
 	var shown *poll
 	if p := w.pollUnless(func() bool { shown = w.shown; return w.allShown() }); p != nil {
-		if w.Hurried() && p.timer.Stop() {
-			go w.run(p)
+		if w.Hurried() {
+			offer(p.hurry)
 		}
 		return p.found, p.wait(ctx)
 	}
@@ -248,9 +252,9 @@ func (w *Witness) pollUnless(needless func() bool) *poll {
 		return nil
 	}
 	if p := w.latest; p == nil || p.begun && p.carries < w.confirmed {
-		p = &poll{done: make(chan struct{}), found: make(chan struct{}), marks: numbers{}}
+		w.latest = &poll{hurry: make(chan struct{}, 1), done: make(chan struct{}), found: make(chan struct{}), marks: numbers{}}
 		next, _ := w.parties.Pace()
-		w.latest, p.timer = p, time.AfterFunc(next, func() { w.run(p) })
+		go w.run(w.latest, next)
 	}
 	return w.latest
 }
@@ -267,8 +271,14 @@ func (p *poll) wait(ctx context.Context) error {
 	}
 }
 
-func (w *Witness) run(p *poll) {
+func (w *Witness) run(p *poll, after time.Duration) {
 	defer close(p.done)
+	if after > 0 {
+		select {
+		case <-time.After(after):
+		case <-p.hurry:
+		}
+	}
 	w.polling <- struct{}{}
 	defer func() { <-w.polling }()
 
