@@ -65,7 +65,10 @@ Even spacing was not timed by itself.
 | Three forms that refused too much (below) | 32.2; 36.6; 15.2 | 38.0; 41.7; 19.1 | 2,099; 30,587; 298 | 0.2; 0.3; 0.1 |
 | Now, before the coordinators had the limit | 37.8 | 41.7 | 0 | 0.1 |
 | Now | 42.1 | 42.2 | 0 | 0.1 |
-FULL
+| The whole 70 s, with 6,000 keys: `fb8e83db` | 9.2 | 57.9 | 4,027 | 2.3 |
+| The same, now | **1.3** | 16.3 | 5,727 | 2.1 |
+
+In those last two the cores were full. The new build kept 13% of all its jobs in time, and 0.8.0 kept 39%. PostgreSQL took 174 µs a job against 101, and more as its table grew.
 
 ## What stands in the way
 
@@ -92,10 +95,10 @@ The load was `peak.json` in batches. It rose to 75,000 a second, fell back, and 
 | The first form, on disk | 54.4% | 31,112 | 144 | 5.5 |
 | With 48 ms more in its trips, for company | 74.4% | 51,108 | 120 | 0.3 |
 | With 32 | 81.6% | 48,930 | 122 | 0.8 |
-| With 32, and a longer queue in the limit | 39.3% | 50,468 | 124 | 1.4 |
-OVER
+| With 32, and more of the floor in its trips, which load had lengthened | 39.3% | 50,468 | 124 | 1.4 |
+| **Now,** with none | 67.3%; 74.6% | 52,461; 49,720 | 121; 117 | 1.3; 0.8 |
 
-**Capacity is a quarter lower than 0.8.0's,** since the cores are full and every job now has a twin with its indexes.
+The bar is 80%. In the last run 99% of the jobs that were begun were in time, but refusing the others took cores from them. **Capacity is a quarter lower than 0.8.0's,** since the cores are full and every job now has a twin with its indexes.
 
 ### Wrong guesses
 
