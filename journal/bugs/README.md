@@ -284,6 +284,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Freezes (`party/freezes`, `trust/freeze`)
 
+- [With the successor down, a key that it had disabled was shown as enabled](old-epoch-calls-disabled-key-enabled.md)
 - [With the successor out of reach, `/v1/frozen` took the old epoch's word](old-epoch-answers-for-thawed-key.md)
 - [One key of the successor's keeps a whole freeze from the old epoch](one-new-key-keeps-freeze-from-old-epoch.md)
 - [While a successor is down, `keys freeze LABEL` freezes nothing](freeze-by-label-misses-old-epoch.md)

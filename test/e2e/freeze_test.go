@@ -228,6 +228,16 @@ func TestNeitherALabelNorANewKeyKeepsAFreezeFromTheOldEpoch(t *testing.T) {
 		return err
 	})
 	next.Kill(next.Parties[:2]...)
+	for range 3 { // the old epoch does not know which keys its successor has disabled
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		if key, err := moved.FindKey(ctx, "", old[0].Label); !errors.Is(err, client.ErrRetry) {
+			t.Errorf("with the successor down, a label gives %+v, %v", key, err)
+		}
+		cancel()
+		if out, err := c.Run("keys", "show", "--timeout", "1s", old[0].ID.String()); err == nil {
+			t.Errorf("with the successor down, keys show gives %s", out)
+		}
+	}
 	sdk := func(api *client.Client, key client.Key) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
 )
 
@@ -120,6 +121,9 @@ func (a Access) intercept(ctx context.Context, method string, request, reply any
 	ctx = metadata.NewOutgoingContext(ctx, nil)
 	if parent, traced := ctx.Value(Traceparent{}).(string); traced {
 		ctx = metadata.AppendToOutgoingContext(ctx, "traceparent", parent)
+	}
+	if IsToFreeze(ctx) {
+		ctx = metadata.AppendToOutgoingContext(ctx, service.ToFreezeHeader, "1")
 	}
 	for _, option := range options {
 		if c, ok := option.(Covering); ok {

@@ -152,3 +152,6 @@ type Signer interface {
 	// Status asks every party how it is.
 	Status(ctx context.Context) (*status.Cluster, error)
 }
+
+// ToFreezeHeader says in a gRPC call's metadata that a key is read only to be frozen. So an earlier epoch may show it.
+const ToFreezeHeader = "oncesig-to-freeze"

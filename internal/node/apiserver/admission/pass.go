@@ -28,6 +28,7 @@ type Pass struct {
 	Bearer *Caller
 	// IdempotencyKey is the header of that name.
 	IdempotencyKey *string
+	ToFreeze       bool // the call has service.ToFreezeHeader
 	Timing         Timing
 	evict          func(error)   // ends a stream; nil for other calls
 	hoarding       *list.Element // under Control's mutex

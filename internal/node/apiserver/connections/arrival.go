@@ -19,6 +19,7 @@ import (
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // messagePrefix is what gRPC puts before each message: a flag, and its length.
@@ -87,6 +88,7 @@ func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	}
 	p.IdempotencyKey = header(info.Header, "idempotency-key", "x-idempotency-key")
 	p.Timing.Arrived, p.Timing.Traceparent = time.Now(), info.Header["traceparent"]
+	p.ToFreeze = len(info.Header[service.ToFreezeHeader]) > 0
 	switch {
 	case open:
 		a.most = admission.FreeBytes

@@ -25,8 +25,8 @@ func requestsIn(r keyRequest) int {
 	return 1
 }
 
-// askKeys charges a caller for its call about keys, and makes it. An earlier epoch shows
-// one key while its successor is down, so that an owner can find what to freeze.
+// askKeys charges a caller for its call about keys, and makes it. An earlier epoch does not know what its successor
+// has disabled. So it shows a key only for a freeze, or for a token whose requests it still signs.
 func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Request, tags []byte,
 	call func(context.Context, Request, service.Approval) (Reply, error),
 ) (none Reply, _ error) {
@@ -39,11 +39,15 @@ func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Reque
 		ctx, cancel = context.WithDeadline(ctx, service.Deadline(ctx))
 		defer cancel()
 	}
+	p, inEarlier := admission.PassOf(ctx), false
 	switch any(r).(type) {
-	case service.GetKey, service.FindKey, service.VouchKeys:
-		if a.mayLackSuccessor() {
-			return askLiving(ctx, a, r, tags, call)
-		}
+	case service.GetKey, service.FindKey:
+		inEarlier = p.ToFreeze && a.mayLackSuccessor() || len(tags) == 0 && a.stillSigning() != nil
+	case service.VouchKeys:
+		inEarlier = p.ToFreeze && a.mayLackSuccessor()
+	}
+	if inEarlier {
+		return askLiving(ctx, a, r, tags, call)
 	}
 	return askPaid(ctx, a, r, tags, call)
 }
