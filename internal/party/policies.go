@@ -110,7 +110,7 @@ func OwnerFile(box *seal.Box) string {
 }
 
 // Foreign reports whether a data directory was written with another box, as of another party, cell or
-// epoch. It goes by the copies of policies, which every party writes when it starts.
+// epoch. It goes by the copies of policies, which every party writes when it starts, or by the [OwnerFile] of a restore.
 func Foreign(dir fs.FS, box *seal.Box) (foreign bool) {
 	if _, err := fs.Stat(dir, OwnerFile(box)); err == nil {
 		return false
@@ -123,7 +123,8 @@ func Foreign(dir fs.FS, box *seal.Box) (foreign bool) {
 			foreign = true
 		}
 	}
-	return foreign
+	owners, _ := fs.Glob(dir, "policies/of-*") // the pattern is sound
+	return foreign || len(owners) > 0
 }
 
 // loadPolicies writes each copy again, since the last incarnation may have died before it synced.

@@ -24,6 +24,9 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [An old epoch that joins two stale copies can hide a key from its successor](merged-histories-hide-key-from-successor.md)
 - [A file of jobs is late on a disk that syncs in 20 ms](file-store-late-on-slower-disk.md)
+- [A handover or a new disk after an unchecked restore gives a label a second key](successor-drops-doubt-of-restore.md)
+- [Removing the lowest cell after an unchecked restore gives a label a second key](removed-cell-drops-doubt-of-restore.md)
+- [Hundreds of the successor's keys keep part of a freeze from the old epoch](many-new-keys-keep-freeze-from-old-epoch.md)
 
 ## Shown to have no fix
 
@@ -659,6 +662,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 ### Stored signatures and disks (`party/results`, `party/space`, `host/disk`)
 
 - [A party started on another epoch's data directory, and wrote over it](party-overwrites-foreign-directory.md)
+- [A party started on another's restored directory, whose owner was then refused](party-takes-anothers-restored-directory.md)
 - [The largest policies took a party far past the `memory` that it asked for](largest-policies-pass-partys-memory.md)
 - [A cell that refused its only client for want of room kept getting that client's new IDs](full-cell-keeps-new-ids.md)
 - [One client's refused requests deleted an idle client's signatures](refused-requests-delete-others-signatures.md)

@@ -43,6 +43,25 @@ func TestNoPartyStartsOnAnotherEpochsDataDirectory(t *testing.T) {
 	}
 }
 
+func TestARestoredDataDirectoryIsItsPartysAlone(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	one, two, saved := c.Party(1), c.Party(2), c.file("backup")
+	c.backup("export", one, saved, "3 keys")
+	c.Stop(one, two)
+	c.Wipe(one)
+	c.does("backup", "restore", "--config", one.Config, saved)
+	c.Must(os.RemoveAll(two.DataDir))
+	c.Must(os.Symlink(one.DataDir, two.DataDir))
+	for _, args := range [][]string{{"backup", "restore", saved}, {"party"}} {
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+		out, _ := exec.CommandContext(ctx, testcluster.Binary(t), append(args, "--config", two.Config)...).CombinedOutput()
+		if cancel(); !strings.Contains(string(out), "not written by party 2") {
+			t.Fatalf("%v was not refused: %s", args, out)
+		}
+	}
+	c.Start(one)
+}
+
 func TestDoctorKnowsAnotherNodeAtItsAdminAddress(t *testing.T) {
 	plan := twoOfThree(2)
 	plan.Coordinators = 2

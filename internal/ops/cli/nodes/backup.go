@@ -17,6 +17,7 @@ import (
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/node/daemon"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/doctor"
@@ -82,6 +83,11 @@ func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (
 		return nil, err
 	}
 	defer d.Close()
+	owner, err := daemon.CheckOwner(dataDir, o.Secret, o.Cell)
+	if err != nil {
+		return nil, err
+	}
+	_ = d.Replace(owner, nil) // its start tries again
 	report, err := o.Restore(cmd.Context(), os.DirFS(dir), d, known)
 	switch {
 	case err != nil:
