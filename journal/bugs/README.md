@@ -5,6 +5,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 ## Open
 
 - [A finished job gets `retry` while four parties answer, if one cannot sign](finished-job-needs-a-stamp.md)
+- [One job that is sent to a stale copy stops the sound `sqlstore` too](stale-copy-stops-sound-sqlstore.md)
+- [With two cells, a routine restore stops the making of keys](restore-beside-second-cell-makes-no-key.md)
 - [With one dissenting operator, a crashed coordinator's cancels stay in doubt](dissenter-keeps-closed-id-in-doubt.md)
 - [With no curve named, one Bitcoin key in 16 gets an Ed25519 child](some-bitcoin-keys-pass-for-ed25519.md)
 - [A job can be `never_signed` though the parties have a signature that no caller was given](never-signed-misses-unwitnessed-id.md)
@@ -22,6 +24,9 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [An old epoch that joins two stale copies can hide a key from its successor](merged-histories-hide-key-from-successor.md)
 - [A file of jobs is late on a disk that syncs in 20 ms](file-store-late-on-slower-disk.md)
+- [A handover or a new disk after an unchecked restore gives a label a second key](successor-drops-doubt-of-restore.md)
+- [Removing the lowest cell after an unchecked restore gives a label a second key](removed-cell-drops-doubt-of-restore.md)
+- [Hundreds of the successor's keys keep part of a freeze from the old epoch](many-new-keys-keep-freeze-from-old-epoch.md)
 
 ## Shown to have no fix
 
@@ -203,6 +208,10 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With `data_checksums`, a zeroed page had its jobs signed again](zeroed-page-signs-jobs-again.md)
 - [A flipped bit in a migrated job gave wrong answers](migrated-jobs-have-no-checksum.md)
 - [One damaged job kept every other job of its batch from ending](damaged-job-fails-its-whole-batch.md)
+- [A finished job gets `retry` while four parties answer, if one cannot sign](finished-job-needs-a-stamp.md)
+- [After one `retry`, a quiet gateway refused a load that it could sign](one-retry-makes-gateway-refuse-a-burst.md)
+- [Once the lowest cell had refused a poll, any other would do](poll-skips-cells-after-a-refusal.md)
+- [A batch that finished others' cancels asked the parties about each in turn](cancels-of-a-batch-ask-in-turn.md)
 - [A job store that went back during the upgrade from 0.7.0 signed its jobs again](upgrade-forgets-that-store-lost-jobs.md)
 - [After a succession, an unfinished job was denied by the old epoch's policies](old-epoch-denies-unfinished-job.md)
 - [A pruned job was signed again, even one that was `never_signed`](pruned-job-is-signed-again.md)
@@ -284,6 +293,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Freezes (`party/freezes`, `trust/freeze`)
 
+- [With the successor down, a key that it had disabled was shown as enabled](old-epoch-calls-disabled-key-enabled.md)
 - [With the successor out of reach, `/v1/frozen` took the old epoch's word](old-epoch-answers-for-thawed-key.md)
 - [One key of the successor's keeps a whole freeze from the old epoch](one-new-key-keeps-freeze-from-old-epoch.md)
 - [While a successor is down, `keys freeze LABEL` freezes nothing](freeze-by-label-misses-old-epoch.md)
@@ -658,6 +668,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 ### Stored signatures and disks (`party/results`, `party/space`, `host/disk`)
 
 - [A party started on another epoch's data directory, and wrote over it](party-overwrites-foreign-directory.md)
+- [A party started on another's restored directory, whose owner was then refused](party-takes-anothers-restored-directory.md)
 - [The largest policies took a party far past the `memory` that it asked for](largest-policies-pass-partys-memory.md)
 - [A cell that refused its only client for want of room kept getting that client's new IDs](full-cell-keeps-new-ids.md)
 - [One client's refused requests deleted an idle client's signatures](refused-requests-delete-others-signatures.md)

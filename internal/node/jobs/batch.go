@@ -30,6 +30,8 @@ const (
 	otherEpoch = "; this approval is of another cluster or epoch, so give the approver the latest manifest, and ask it again"
 )
 
+var noStamp = refused(service.Retry, "too few parties are up; try again shortly")
+
 // batch takes some of an order's jobs through their steps together, on one goroutine. Those that would hold the others up go on in another.
 type batch struct {
 	*Gateway
@@ -71,6 +73,13 @@ func (b *batch) close() {
 func (b *batch) giveBackRoom() {
 	if b.goal == job.ToSign && len(b.tasks) > 0 {
 		b.window.leave(len(b.tasks))
+	}
+}
+
+// took tells the window how long some tasks have taken, which are at a stage.
+func (b *batch) took(tasks []*task, stage service.Stage) {
+	if b.goal == job.ToSign {
+		b.window.took(b.admitted, tasks[0].watch.lap(time.Now(), nil, stage), len(tasks))
 	}
 }
 
@@ -145,26 +154,28 @@ func (b *batch) record() {
 // writers lists the tasks that need the store. None writes never_signed for a job that
 // may have an approval, since that holds under IDs which the store never sees (rule 28).
 func (b *batch) writers() []*task {
-	for _, t := range b.tasks {
-		if t.ended || !t.Denying() {
-			continue
-		}
-		word := t.word
-		if word == nil { // a call to sign is finishing another's cancel, and may have been answered
-			asking, cancel := context.WithTimeout(context.Background(), answerWithin)
-			found, _ := b.consult(asking, service.GetKey{ID: t.Key, Path: t.Path})
-			cancel()
-			word = &found[0]
-		}
+	denying := slices.DeleteFunc(b.at(job.Store), func(t *task) bool { return !t.Denying() })
+	var words []service.Finding
+	switch {
+	case len(denying) == 0:
+	case b.goal == job.ToWithdraw:
+		words = []service.Finding{*denying[0].word}
+	default: // a call to sign is finishing others' cancels, and may have been answered
+		asking, cancel := context.WithTimeout(context.Background(), answerWithin)
+		defer cancel()
+		words, _ = b.consult(asking, keysOf(denying)...)
+	}
+	for i, word := range words {
 		if word.Refusal != nil {
-			b.end(t, Result{Refusal: word.Refusal})
+			b.end(denying[i], Result{Refusal: word.Refusal})
 		} else if word.Supervised {
-			t.Withdraw()
+			denying[i].Withdraw()
 		}
 	}
 	return b.at(job.Store)
 }
 
+// makeIDs may have no stamp. A job's first write is then only a read, since one that has ended needs none.
 func (b *batch) makeIDs() {
 	tasks := b.at(job.MakeID)
 	if len(tasks) == 0 {
@@ -174,10 +185,13 @@ func (b *batch) makeIDs() {
 	prefix := stamp.String() + "."
 	now := time.Now()
 	for _, t := range tasks {
-		if open {
+		switch {
+		case open:
 			t.TakeID(prefix + t.NewName(now) + t.Approval.Mark)
-		} else {
-			b.end(t, refused(service.Retry, "too few parties are up; try again shortly"))
+		case t.row == nil:
+			t.TakeID("")
+		default:
+			b.end(t, noStamp)
 		}
 	}
 }
@@ -197,8 +211,8 @@ func (b *batch) swap(tasks []*task) {
 	storing, cancel := context.WithTimeout(context.Background(), answerWithin)
 	defer cancel()
 	rows, err := b.store.Swap(storing, b.namespace, writes)
-	if b.goal == job.ToSign && (b.rounds == 1 && err == nil || storing.Err() != nil) {
-		b.window.took(b.admitted, tasks[0].watch.lap(time.Now(), nil, stage), b.parties.Floor(), len(tasks))
+	if storing.Err() != nil {
+		b.took(tasks, stage)
 	}
 	if err != nil {
 		failure := Result{Refusal: storeFailed(err), FromStore: true}
@@ -227,6 +241,9 @@ func (b *batch) swap(tasks []*task) {
 func (b *batch) takeUp(t *task, row *store.Row) (_ Result, final bool) {
 	if err := faultOf(row); err != nil {
 		return mismatched(err), true
+	}
+	if row.ID == "" {
+		return noStamp, true
 	}
 	err := t.Stored(row.State)
 	switch {
@@ -262,7 +279,6 @@ func (b *batch) release(results []Result) {
 			}
 		}
 	}
-	b.giveBackRoom()
 	for i, t := range b.tasks {
 		if !t.ended && b.late.has(verdicts[i]) {
 			b.end(t, results[i])
@@ -273,17 +289,17 @@ func (b *batch) release(results []Result) {
 			b.end(t, give(results[i]))
 		}
 	}
+	if b.rounds == 1 {
+		b.took(b.tasks, service.Replying)
+	}
+	b.giveBackRoom()
 }
 
 // mayGive is consult for some tasks. A cancel goes past a freeze.
 func (b *batch) mayGive(ctx context.Context, tasks []*task) (each []*service.Refusal, all *service.Refusal) {
 	enter(service.Asking, tasks...)
 	defer enter(service.Witnessing, tasks...)
-	keys := make([]service.GetKey, len(tasks))
-	for i, t := range tasks {
-		keys[i] = service.GetKey{ID: t.Key, Path: t.Path}
-	}
-	found, all := b.consult(ctx, keys...)
+	found, all := b.consult(ctx, keysOf(tasks)...)
 	for _, f := range found {
 		if b.goal == job.ToSign {
 			f.Refusal = f.ToSign()
@@ -291,6 +307,14 @@ func (b *batch) mayGive(ctx context.Context, tasks []*task) (each []*service.Ref
 		each = append(each, f.Refusal)
 	}
 	return each, all
+}
+
+func keysOf(tasks []*task) []service.GetKey {
+	keys := make([]service.GetKey, len(tasks))
+	for i, t := range tasks {
+		keys[i] = service.GetKey{ID: t.Key, Path: t.Path}
+	}
+	return keys
 }
 
 // round is some calls to the parties.
@@ -433,9 +457,8 @@ func (b *batch) hear(t *task, call *service.Call) {
 	case no.Code == service.Denied && call.Op == service.Sign && t.Approval.Mark != "" && call.Approval == nil:
 		b.end(t, Result{Refusal: &service.Refusal{Code: no.Code, Message: no.Message + otherEpoch}, FromParties: true})
 	default:
-		// An old job may be refused again and again for its key's or its cell's sake.
-		if no.Code == service.Retry && b.goal == job.ToSign && t.Age(time.Now()) < answerWithin {
-			b.window.refused()
+		if no.Overloaded {
+			b.window.overloaded()
 		}
 		b.end(t, Result{Refusal: no, FromParties: true})
 	}

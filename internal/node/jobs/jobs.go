@@ -3,7 +3,7 @@
 //  1. If there is room, and the parties have just accepted the client, the store binds its name to its content and a request ID.
 //  2. The parties sign that ID.
 //  3. The store takes the signature.
-//  4. The parties witness that, and the store is seen to have all that they have witnessed (rule 40).
+//  4. The parties witness that, and some transaction finds all that they have witnessed (rule 40).
 //  5. The caller gets what the store holds, which may be another worker's.
 //
 // Package job decides each step, and the detours. This one takes the steps, for many jobs at once.
@@ -47,7 +47,7 @@ type Parties interface {
 
 // Store is a [store.Store] and its [witness.Witness].
 type Store interface {
-	Show(ctx context.Context) error
+	Show(ctx context.Context) (found <-chan struct{}, _ error)
 	Refresh(ctx context.Context) error
 	Swap(ctx context.Context, namespace string, writes []store.Write) ([]store.Row, error)
 	Verify(ctx context.Context, namespace string) error
@@ -103,7 +103,7 @@ type Gateway struct {
 // New returns a gateway, which holds nothing that needs closing.
 func New(s Store, namespace string, parties Parties) *Gateway {
 	g := &Gateway{store: s, namespace: namespace, space: s.Space(namespace), parties: parties, rights: rights.NewAsker(parties.FindAll, answerWithin)}
-	g.window = window{begin: g.begin, born: time.Now(), size: restingWindow}
+	g.window = window{begin: g.begin, floor: parties.Floor, born: time.Now()}
 	return g
 }
 
