@@ -57,6 +57,7 @@ func TestBest(t *testing.T) {
 		{"a far lane is crossed twice", func(_ *Picker, ls []*Lane) {
 			ls[first].Latency, ls[twin].Latency, ls[distant].Network = 100*ms, 100*ms, 70*ms
 		}, first},
+		{"a lost batch is no reason to go far", func(p *Picker, ls []*Lane) { p.Dropped(ls[first], now); p.Dropped(ls[twin], now) }, first},
 		{"a failure", func(p *Picker, ls []*Lane) { p.Failed(ls[first], now) }, twin},
 		{"a failure long ago", func(p *Picker, ls []*Lane) { p.Failed(ls[first], time.Second) }, first},
 		{"a failure that silence explains", func(p *Picker, ls []*Lane) {
@@ -99,17 +100,15 @@ func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 		delay    time.Duration
 		ownDoing time.Duration
 		far      time.Duration // the latency of lanes with party 6 or 7
-		least    time.Duration // the shortest wait at any party
 		want     int           // parties that get an even share
 	}{
-		{"a light load on busy parties", heavyRate / 2, 30 * ms, 0, 70 * ms, 0, 4},
-		{"a heavy load on parties with room", 2 * heavyRate, 3 * ms, 0, 70 * ms, 0, 4},
-		{"a heavy load on busy parties", 2 * heavyRate, 30 * ms, 0, 70 * ms, 0, 7},
-		{"a heavy load that the near parties have room for", 2 * heavyRate, 15 * ms, 0, 70 * ms, 0, 5},
-		{"a light load on weak parties", heavyRate / 2, 60 * ms, 0, 70 * ms, 0, 7},
-		{"a light load on parties that are all as short of cores", heavyRate / 2, 60 * ms, 0, 70 * ms, 60 * ms, 5},
-		{"two parties are very far", 2 * heavyRate, 30 * ms, 0, 200 * ms, 0, 5},
-		{"too far to queue and keep the promise", 2 * heavyRate, 30 * ms, timing.QueueTarget, 150 * ms, 0, 5},
+		{"a light load on busy parties", heavyRate / 2, 30 * ms, 0, 70 * ms, 4},
+		{"a heavy load on parties with room", 2 * heavyRate, 3 * ms, 0, 70 * ms, 4},
+		{"a heavy load on busy parties", 2 * heavyRate, 30 * ms, 0, 70 * ms, 7},
+		{"a heavy load that the near parties have room for", 2 * heavyRate, 15 * ms, 0, 70 * ms, 5},
+		{"a light load on weak parties", heavyRate / 2, 60 * ms, 0, 70 * ms, 7},
+		{"two parties are very far", 2 * heavyRate, 30 * ms, 0, 200 * ms, 5},
+		{"too far to queue and keep the promise", 2 * heavyRate, 30 * ms, timing.QueueTarget, 150 * ms, 5},
 	} {
 		p := New()
 		var ls []*Lane
@@ -128,7 +127,7 @@ func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 				clear(got[:]) // it has settled
 			}
 			if i%10 == 0 {
-				p.Balance(ident.PartySet(0).With(7), Waits{7: c.least})
+				p.Balance(0, Waits{})
 			}
 			p.Load(at, c.rate, 7*c.rate, c.ownDoing)
 			l := ls[p.Best(ls, at)]
