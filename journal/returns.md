@@ -14,7 +14,7 @@ So the aim was to get that site back to its own lane soon, and to keep the cores
 |---|---|---|
 | Parties stocked bare lanes in a fixed order, and the far site's came last | A lease says that calls await it, and its lane is refilled first | That lane had no nonces for up to 7 s. It is now stocked 0.8 to 1.0 s after the return. |
 | A power loss cost the unsynced log of shares, so a party made 60,000 keys' shares again | The log is synced | That was 1.2 core-seconds at each party, and 1.1 s until it was ready. Its first batch now comes after 0.5 to 0.9 s. |
-| A lane's cost counted its distance once, and a brief queue shared a light load out over far lanes | It counts twice. A load goes farther only where some party has a clearly shorter queue. | Not separable from the noise |
+| A lane's cost counted its distance once, and a brief queue shared a light load out over far lanes | It counts twice. A light load goes farther only as a heavy one does, by the near parties' lasting queue. | Not separable from the noise |
 | **A party's start counted as a stall.** It opens its links, and is then silent for 120 to 250 ms while it reads its disk. | A party's silences count only once it is ready | See below |
 | Spare refill took a third of a core at all seven parties at once | It takes a ninth for 2 s after lanes form | Not separable from the noise |
 
@@ -25,6 +25,8 @@ The fourth was found only once the first was mended. The near lane was stocked a
 ## What failed
 
 - **Keeping every light load near.** The throwaway did so outright, and counted distance twice in the test for sharing out. Far parties then got nothing even from a load that the near ones could not sign: the simulator's `flood-full-links` signed 23,177 a second, where 28,000 are needed.
+- **Keeping a leap near** cost that case 1,000 to 5,000 signatures in its first second.
+- **Going far only where some party's queue is clearly shorter.** It showed no gain, and one seed in five of `TestCellsCarryEachOther` had half a second at 70%. So did one of another variant, so that case has such spells by chance, and they are not traced.
 - **Always restocking gently.** A lane's stock would take some 45 s to come back in place of 15, by count, and the workloads' second fault comes after 20.
 - **Syncing the shares hid two planted breaks.** One test had relied on a power loss to make a party rebuild its shares, and another on the loss of a share to show that its transcript was unsynced. Each now does that itself.
 

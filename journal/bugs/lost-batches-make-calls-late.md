@@ -8,6 +8,8 @@
 
 Seeds 1 to 3 went from 99.45, 99.95 and 98.51% to 100%, and the bar from 99% to 99.5%.
 
+**A second cause.** Each loss still counted as its lane's failure, which sent the far site to a longer lane for seconds, where the next loss was late. One seed of ten had 99.45%. A loss now counts a fifth as much, and accuses nobody. The worst of ten has 99.91%.
+
 **Test.** `TestControllersKeepTheirBars` (`lost-spends`) in `internal/testing/sim`.
 
 State: fixed
