@@ -167,3 +167,9 @@ Its case of a hedge's denial failed in 2 to 4% of runs on a busy machine, at 0.7
 The break "a signature is called stored before the parties that did not make it have it" rested on a site's failure meeting such a signature in one of ten seeds. A new timer in the store of results moved those runs, and none did. `TestASignatureIsNotCalledStoredWhileOnlyItsSignersHaveIt` now holds those parties' copies back, and always catches it. The older test stays.
 
 The break "signatures go before messages" stopped being caught when no client paid below nine tenths of the room. `TestMessagesGoBeforeSignatures` now has a second case above that.
+
+## Two tests that waited a minute for what need not come
+
+`TestAFullStoreRefusesWorkAndKeepsEverySignature` stops at the first party that is full, and then awaited `room_low` at party 1. Parties fill a few KiB apart, and party 1 once had over a twentieth free. It now asks the one that filled.
+
+`TestNoLabelGetsASecondKeyAfterARestoreInTheSecondCell` once killed its parties 0.3 s after they had linked, and a restore beside the notes then stopped the making of keys. By reading, that takes notes with no tally of the restored party's replica, and the test now waits for one. **That cause is inferred:** the notes were gone, and 130 runs did not repeat it.

@@ -110,6 +110,18 @@ func TestNoLabelGetsASecondKeyAfterARestoreInTheSecondCell(t *testing.T) {
 		}
 		c.does("backup", "restore", "--config", restored.Config, backup)
 	}
+	c.Await(func() error { // a party's first tally follows a sync of its own
+		note, err := seen.Load(c.keysNote(c.Coordinators[0]))
+		if err != nil {
+			return err
+		}
+		for _, epoch := range note.Memo().Tallied() {
+			if slices.ContainsFunc(epoch.Tallies, func(t wire.Tally) bool { return t.Of == wire.OfKeys && t.Cell == 0 && t.Party == 1 }) {
+				return nil
+			}
+		}
+		return errors.New("the note has no tally of the restored party's replica")
+	})
 	restore(latest) // beside the notes, this stops nothing
 	c.Start(c.Parties...)
 	c.awaitOutput(true, "newest", 1, "keys", "create", "newest", "--timeout", "3s")

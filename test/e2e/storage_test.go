@@ -163,9 +163,9 @@ func TestAFullStoreRefusesWorkAndKeepsEverySignature(t *testing.T) {
 		t.Fatalf("%d of %d signatures are left after %v", same.Load(), len(signed), time.Since(began))
 	}
 
-	c.awaitAlarm(status.RoomLow, 1)
+	c.awaitAlarm(status.RoomLow, full+1)
 	c.awaitMetric(c.Party(1), `oncesig_party_retention_target_seconds{cell="0",party="1"} 86400`)
-	if out, _ := c.Run("doctor", "--config", c.Party(1).Config); !strings.Contains(out, "of the 24h0m0s configured") || !strings.Contains(out, "room_low") {
+	if out, _ := c.Run("doctor", "--config", c.Parties[full].Config); !strings.Contains(out, "of the 24h0m0s configured") || !strings.Contains(out, "room_low") {
 		t.Errorf("doctor says:\n%s", out)
 	}
 	c.Stop(c.Parties[:4]...)
