@@ -60,7 +60,7 @@ func TestAStampIsRenewedWithoutPartiesThatGiveNoSeat(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
 		old, end := w.fresh(c1), w.slowToSeat(set(5, 6, 7))
-		w.run(27 * time.Second) // a party may drop its seat after 30
+		w.run(25 * time.Second) // a party may drop its seat after 30
 		unseated := c1.coordinator.Local().Unseated
 		w.require(w.fresh(c1).id.Stamp != old.id.Stamp, "the stamp is about to close, and still handed out")
 		w.require(slices.Equal(unseated, []int{5, 6, 7}), "the status says that %v have no seat", unseated)
