@@ -58,7 +58,10 @@ func (p *plant) Swap(ctx context.Context, namespace string, writes []store.Write
 	return p.commits.Do(ctx, namespace, writes)
 }
 
-func (p *plant) Floor() time.Duration { return p.away }
+func (p *plant) Floor() (away time.Duration) {
+	p.locked(func() { away = p.away })
+	return away
+}
 
 // Submit refuses the calls that would queue for long, as a coordinator's door does.
 func (p *plant) Submit(calls []*service.Call) {
@@ -69,8 +72,10 @@ func (p *plant) Submit(calls []*service.Call) {
 		switch {
 		case string(call.Message) == p.stuck:
 			wait = 700 * time.Millisecond
+		case p.refuses != nil:
+			call.Refusal = p.refuses(call)
 		case wait > p.door:
-			call.Refusal, wait = &service.Refusal{Code: service.Retry}, 0
+			call.Refusal, wait = &service.Refusal{Code: service.Retry, Overloaded: true}, 0
 		default:
 			p.free = time.Now().Add(wait + p.signing)
 		}
@@ -144,9 +149,21 @@ func TestAFailoverToDistantPartiesIsNoOverload(t *testing.T) {
 		p := newPlant(t, 0, 0)
 		g := jobs.New(p, "ours", p)
 		p.offer(g, 10_000, time.Second)
-		p.away = 200 * time.Millisecond
+		p.locked(func() { p.away = 200 * time.Millisecond })
 		if p.offer(g, 10_000, 2*time.Second); p.inTime != 30_000 {
 			t.Errorf("%d of 30,000 were in time", p.inTime)
+		}
+	})
+}
+
+func TestADistantGatewaySoonHasRoomForTwiceItsLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlant(t, 0, 0)
+		p.away, p.trip, p.commits.Rounds = 300*time.Millisecond, 140*time.Millisecond, 4
+		g := jobs.New(p, "ours", p)
+		p.offer(g, 7000, 2*time.Second)
+		if p.offer(g, 14_000, 3*time.Second); p.signed < 56_000*97/100 {
+			t.Errorf("%d of 56,000 were signed", p.signed)
 		}
 	})
 }
@@ -169,6 +186,20 @@ func TestJobsGoOnSoonAfterThePartiesHaveRefusedThemAll(t *testing.T) {
 		p.free = time.Now().Add(400 * time.Millisecond)
 		if p.offer(g, 20_000, 3*time.Second); p.inTime < 80_000-20_000*0.8 {
 			t.Errorf("%d of 80,000 were in time", p.inTime)
+		}
+	})
+}
+
+func TestARetryForAnotherCauseIsNoOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlant(t, 0, 0)
+		p.away, p.refuses = 280*time.Millisecond, func(*service.Call) *service.Refusal { return &service.Refusal{Code: service.Retry} }
+		g := jobs.New(p, "ours", p)
+		p.want("retry", sign(g))
+		time.Sleep(300 * time.Millisecond)
+		p.refuses = nil
+		if p.offer(g, 1200, 2*time.Second); p.signed != 2400 {
+			t.Errorf("%d of 2,400 were signed", p.signed)
 		}
 	})
 }
