@@ -17,7 +17,7 @@ The [bugs](bugs/README.md) and the [records of runs](runs/README.md) have folder
 | [The curve](curve-backend.md) | Why arithmetic of our own? |
 | [Links](links.md) | Why datagrams with parity? |
 | [One log](one-log.md) | How do 30,000 spends a second become durable? |
-| [One controller](one-controller.md) | How is overload kept from collapsing the cluster? |
+| [One limit](one-limit.md) | How is overload kept from collapsing the cluster? |
 | [The simulator](simulator.md) | How is the real code tested under faults? |
 | [The control](control.md) | How do we know that the attacks would work without the protections? |
 
@@ -148,7 +148,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Datagrams with parity](links.md). Stands? Yes. The next row replaced its way back to TCP.
 - [Choose UDP or TCP by trial, and spread TCP over many connections](tcp.md)
 - [Tell a path's own loss from a full queue's by its pattern](two-kinds-of-loss.md)
-- [One rate controls the load, and recovery gives way to it](one-controller.md)
+- [One rate controls the load, and recovery gives way to it](one-controller.md). Stands? In part. [One limit](one-limit.md) replaced its window.
 - [A window on what is with the parties](controllers.md). Stands? In part. The row above replaced its rules.
 - [Ask about a likely repeat before spending nonces on it](overload.md). Stands? Yes, but it now [asks every party](tries.md).
 - [Share a surge out before any queue is reported, and do not hedge it](surge.md)

@@ -47,6 +47,7 @@ A request ID names its cell, so all that a coordinator can steer is the stamp th
 |---|---|
 | The main cell's parties queue for over 41 ms, or several have just failed under load, or calls wait at the door | A sixth of its lots go to each helper whose parties queue for under 24 ms |
 | A helper's parties queue for over 41 ms | A quarter of its lots go back, the first time at once. For 5 s it is given only one at a time. |
+| A helper loses several parties under load | All its lots go back. Its guests had been late there for a second. |
 | The main cell's queue is under 24 ms | One lot goes home |
 
 A coordinator whose own steps wait moves nothing, since no other cell would mend that.

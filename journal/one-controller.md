@@ -1,6 +1,6 @@
 # One controller of load, and one batching clock
 
-**Stands.** The code is in `internal/coordinator/window`, `internal/coordinator/flight/clock.go` and `internal/coordinator/admit`.
+**Stands in part.** The window has given way to [one limit](one-limit.md). The rest is in `internal/coordinator/flight/clock.go` and `internal/coordinator/admit`.
 
 ## The design
 

@@ -16,6 +16,6 @@ Seven coordinators, 70 ms from a cell that signs 200,000 a second, are each offe
 
 Shares are still not equal. Over 16 cells of 35,000 to 400,000 a second, 1 to 120 ms away, the least share rose in eight, stayed within two points in six and fell in two. It is now 36 to 95% of an even one, where it was 37 to 95%.
 
-**Test.** `TestEachWindowGetsItsShareInTime` in `internal/coordinator/window`.
+**Test.** `TestEachDoorGetsItsShareInTime` in `internal/coordinator/admit`.
 
 State: fixed

@@ -17,10 +17,10 @@ The last two rows are one run each of 42124be8 and 91b7ec18, in turns on 32 core
 
 **The second.** Those calls still waited behind the flood's first batches at the parties. While several clients have calls under way, a third of a resting window is now left empty until batches have shown that the parties can bear it. At four times the capacity, up to 1.1% of the other client's calls were late before, and now none was on eight seeds.
 
-**The third.** The first batches of a flood still left at once, before any rate showed a leap. On two seeds of eight, some of the other client's calls took over 250 ms. Beside another client, a leap is now paced as soon as the door shows it, and the slowest call of eight seeds takes 210 ms.
+**The third.** The first batches of a flood still left at once, before any rate showed a leap. On two seeds of eight, some of the other client's calls took over 250 ms. A leap is now paced as soon as the door shows it, and beside another client it does not raise [the limit](../one-limit.md). The slowest call of four seeds takes 180 ms.
 
-**Cost.** With several clients, a leap past 20,000 a second at one coordinator waits a round trip at its door. A flood still reaches a client that calls only other coordinators, and parties that are much slower than the peak needs still queue the first window.
+**Cost.** With several clients, a leap has two thirds of the limit for up to a second, and the rest waits at the door. A flood still reaches a client that calls only other coordinators, and parties that are much slower than the peak needs still queue the first window.
 
-**Tests.** `TestOnlyModestClientsPassAFullWindow` in `internal/coordinator/call`, and `TestAFloodMakesNoCallOfAnotherClientLate` in `internal/testing/sim`.
+**Tests.** `TestOnlyModestClientsPassAFullDoor` in `internal/coordinator/call`, and `TestAFloodMakesNoCallOfAnotherClientLate` in `internal/testing/sim`.
 
 State: fixed

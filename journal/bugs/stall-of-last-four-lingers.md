@@ -12,6 +12,6 @@ With three parties down, a fourth freezes for 400 ms of the case's three seconds
 
 **Cost.** At a high load, most calls that come during such a stall get `retry` when it ends, where they used to get a late signature. About as many are refused in all.
 
-**Tests.** `TestControllersKeepTheirBars` (`last-four-stall`) in `internal/testing/sim`, and `TestOnlyAQueueThatDelaysEveryBatchShrinksTheWindow` in `internal/coordinator/window`.
+**Tests.** `TestControllersKeepTheirBars` (`last-four-stall`) in `internal/testing/sim`, and `TestOnlyAQueueThatDelaysEveryCallPressesTheLimit` in `internal/coordinator/admit`.
 
 State: fixed

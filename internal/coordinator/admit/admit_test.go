@@ -150,3 +150,20 @@ func TestOneLargeClumpIsServedWhole(t *testing.T) {
 		t.Errorf("%d calls were not served", len(unserved))
 	}
 }
+
+func TestAPatientCallKeepsItsPlaceInALineThatIsShed(t *testing.T) {
+	for patient, want := range map[bool]int{false: 10, true: 0} {
+		q, refused := Queue[int]{Keep: 1}, 0
+		q.Push(Strangers, Entry[int]{Weight: 1})
+		q.Shed(time.Second, time.Second, func(int) {})
+		for n := range 10 {
+			q.Push(Strangers, Entry[int]{Call: n, Weight: 1, Patient: patient, At: time.Second})
+		}
+		if q.Shed(1200*time.Millisecond, time.Second, func(int) { refused++ }); refused != want {
+			t.Errorf("patient %v: %d were refused", patient, refused)
+		}
+		if q.Shed(2*time.Second, time.Second, func(int) {}); q.Len() > 0 {
+			t.Errorf("patient %v: %d wait for ever", patient, q.Len())
+		}
+	}
+}

@@ -10,27 +10,37 @@ import (
 const (
 	// Least is the smallest limit. It is also what a small batch weighs, whose packets, wakes and syncs cost as much as so many calls.
 	Least = 32
-	// Each limit adds step to what its calls show, so all that meet one queue come to the same rate, as in FAST TCP.
+	// Each limit adds step to what its calls show, so all that meet one queue come to the same rate.
 	step = 24
 	// A round of calls moves the limit by gain, and shows at most growth times its own size.
-	gain, growth = 0.5, 3
-	// A flood is from floodFrom times the most that has lately been answered, and in full from floodAt.
-	floodFrom, floodAt = 1.25, 1.75
+	gain, growth = 0.75, 3
+	// A limit that calls press keeps no more room than spare times their company.
+	spare = 1.25
+	// A load is a flood from floodFrom times the usual one, and in full from floodAt. Each round forgets a part of the usual one.
+	floodFrom, floodAt, forgetting = 1.15, 1.5, 0.01
+	// A flood keeps at most mostQueued in the queue, as in FAST TCP. All meet the same one, so whoever gets most gives way first.
+	mostQueued = 800
+	// A door that is offered more than modestRate is the less lenient.
+	modestRate = 7500
+	// A wait of queueFrom is a queue, until it has halved.
+	queueFrom = timing.Promise / 5
+	// A failover may bring twice the calls, on a longer lane, and a round's backlog.
+	inherited = 3
 	// After so long without a sample, a limit is idle.
 	idleAfter = time.Second
 )
 
 // Limit bounds the weight of the calls that are past a door, from their first step to their answer. An overload
-// then waits at the door, where it is refused before any work. The zero value is at rest.
+// then waits at the door, where it is refused before any work. The zero value is at rest. See journal/one-limit.md.
 //
 // By Little's law, a call's company and its time show the limit that would have met the aim. The limit
 // rises toward that at once. It falls only while every call is late, since a stall delays some and a queue all.
 type Limit struct {
-	size float64
-	held int
+	size          float64
+	held, resting int
 
 	offered, answered presence.Fading
-	best              presence.Fading // the most that was answered in a second
+	usual             float64 // the most that has lately been answered in a second, with no wait at the door
 
 	wait      time.Duration // of recent calls, beyond their trips
 	floor     time.Duration // the part of that which fewer calls did not shorten
@@ -47,25 +57,45 @@ type Sample struct {
 	Weight  int
 	Company int           // what Held was once they were past the door
 	Took    time.Duration // from then to their answer, which may be that time has run out
-	Trips   time.Duration // the part of that which no load causes
+	Trips   time.Duration // the part of that which is no wait
+	Detour  time.Duration // the part of Trips that the nearest parties would have saved
+	Busy    bool          // those who served them report a queue, so no wait is a floor
+	// Intruding says that they are part of a leap beside other clients' calls, which must not raise the limit.
+	Intruding bool
 }
 
 func (s Sample) wait() time.Duration { return max(s.Took-s.Trips, 0) }
+
+// aim is how long the calls should have taken, where so many are answered in a second.
+// A lenient one is for a delay that is more likely a busy host's, which no refusal would shorten.
+func (s Sample) aim(rate, leniency float64) time.Duration {
+	nearest := s.Trips - s.Detour
+	queue := min(max(time.Duration(mostQueued/max(rate, 1)*float64(time.Second)), timing.Spacing), timing.ShortQueue)
+	short := max(min(s.Trips+queue, timing.TwoTrips), nearest+queue, s.Trips+queue/2) // a detour leaves less time to wait
+	long := max(timing.TwoTrips, nearest+timing.LongQueue, short)
+	return short + time.Duration(leniency*float64(long-short))
+}
 
 // Size is the weight that may be past the door. It is the resting one unless calls have lately shown another.
 func (l *Limit) Size(now time.Duration, resting int) int {
 	if now >= l.busyUntil {
 		l.wait, l.floor, l.queued, l.lateSince, l.knownUntil = 0, 0, false, 0, 0
 	}
-	if now >= l.knownUntil {
+	if l.resting = resting; now >= l.knownUntil {
 		l.size = float64(resting)
 	}
 	return max(int(l.size), Least)
 }
 
+// Lump is the most of a limit to send while calls wait for room, so long after the last, where a call takes a round.
+// Answers come in lumps. If each were replaced at once, all calls would travel together, and the parties idle in between.
+func Lump(limit int, since, round time.Duration) int {
+	return max(int(1.5*float64(limit)*float64(min(since, timing.Heartbeat))/float64(max(round, timing.Spacing))), 2*Least)
+}
+
 // Offer counts calls that come to the door.
 func (l *Limit) Offer(now time.Duration, weight int) {
-	l.offered.HalfLife, l.answered.HalfLife, l.best.HalfLife = timing.Promise/2, timing.Promise, 2*timing.Calm
+	l.offered.HalfLife, l.answered.HalfLife = timing.Promise/2, timing.Promise
 	l.offered.Add(now, float64(weight))
 }
 
@@ -87,47 +117,73 @@ func (l *Limit) Queued(now time.Duration) bool { return l.queued && now < l.busy
 // Wait is how much longer than their trips calls have lately taken.
 func (l *Limit) Wait() time.Duration { return l.wait }
 
-// Observe learns from calls that are about to leave, while the door is at the given level.
-func (l *Limit) Observe(now time.Duration, s Sample, door Level) {
-	l.answered.Add(now, float64(s.Weight))
-	l.best.Add(now, max(l.answered.PerSecond(now)-l.best.Value(now), 0))
-	part := min(float64(s.Weight)/float64(s.Company), 1)
-	l.busyUntil, l.floor = now+idleAfter, min(l.floor, s.wait())
-	l.wait += time.Duration(float64(s.wait()-l.wait) * part)
-	l.queued = l.wait-l.floor > timing.ShortQueue*3/4 || l.queued && l.wait-l.floor > timing.ShortQueue/3
-
-	// A load that has lately been served may wait longer. Its delay is more likely a busy host's, which no refusal would shorten.
-	flood := 0.0
-	if door != Calm {
-		flood = min(max(l.offered.PerSecond(now)/l.best.Value(now)-floodFrom, 0)/(floodAt-floodFrom), 1)
+// Failover is Size while other doors' callers come here. Their calls and their backlog are no flood.
+func (l *Limit) Failover(now time.Duration, resting int) int {
+	l.Offer(now, 0) // there may have been none
+	l.usual = max(l.usual, l.offered.PerSecond(now))
+	if l.Pressed(now) {
+		return l.Size(now, resting)
 	}
-	long := max(timing.LongQueue, timing.TwoTrips-s.Trips)
-	aim := s.Trips + l.floor + long - time.Duration(flood*float64(long-timing.ShortQueue))
-	ratio := min(float64(aim)/float64(max(s.Took, 1)), growth)
-	shown := float64(s.Company)*ratio + step
-	if shown >= float64(s.Company) {
-		if l.lateSince = 0; shown > l.size {
-			l.move(now, shown, part)
-		}
-		return
-	}
-	if l.lateSince == 0 {
-		l.lateSince, l.fullest = now, s
-	}
-	if flood == 0 && now-l.lateSince < timing.Heartbeat {
-		return
-	}
-	if s.Company >= l.fullest.Company {
-		l.fullest = s
-	} else if flood == 0 && 2*s.Company <= l.fullest.Company && s.wait() > l.fullest.wait()*3/4 && s.Took < timing.Hopeless {
-		l.floor = s.wait()
-	}
-	company := float64(max(s.Company, l.held)) // the first calls of a leap had little
-	l.size, l.pressedUntil = min(l.size, company), now+idleAfter
-	l.move(now, min(company*ratio+step, l.size), min(part/ratio, 1/gain))
+	return max(l.Size(now, resting), inherited*resting)
 }
 
-func (l *Limit) move(now time.Duration, to, part float64) {
-	l.size += (to - l.size) * gain * part
-	l.knownUntil = now + timing.Calm
+// Observe learns from calls that are about to leave, while the door is at the given level.
+func (l *Limit) Observe(now time.Duration, s Sample, door Level) {
+	part := min(float64(s.Weight)/float64(max(s.Company, Least)), 1) // a lone call is no round
+	l.busyUntil, l.floor = now+idleAfter, min(l.floor, s.wait())
+	if s.Busy {
+		l.floor = 0
+	}
+	l.wait += time.Duration(float64(s.wait()-l.wait) * part)
+	queue := l.wait-l.floor > queueFrom
+	l.queued = queue || l.queued && l.wait-l.floor > queueFrom/2
+
+	l.answered.Add(now, float64(s.Weight))
+	flood, offered, rate := 0.0, l.offered.PerSecond(now), l.answered.PerSecond(now)
+	switch door {
+	case Calm:
+		l.usual = max(l.usual*(1-forgetting*part), rate)
+	case Shedding:
+		flood = min(max(offered/max(l.usual, 1)-floodFrom, 0)/(floodAt-floodFrom), 1)
+	}
+	ratio := min(((1-flood)*float64(l.floor)+float64(s.aim(rate, (1-flood)*min(modestRate/offered, 1))))/float64(max(s.Took, 1)), growth)
+	shown := float64(s.Company)*ratio + step
+	late := shown < float64(s.Company)
+	if !late {
+		l.lateSince = 0
+	} else if l.lateSince == 0 {
+		l.lateSince, l.fullest = now, s
+	}
+	company := float64(max(s.Company, l.held)) // the first calls of a leap had little
+	switch {
+	case late && (flood > 0 || now-l.lateSince >= timing.Heartbeat):
+		l.size, l.pressedUntil = min(l.size, company*spare), now+idleAfter
+		if flood == 0 && l.findsFloor(s) {
+			l.floor, l.size = s.wait(), max(l.size, l.usual*s.Took.Seconds())
+			return
+		}
+	case s.Intruding, shown <= l.size && (late || !queue):
+		return
+	}
+	if shown < l.size {
+		shown = min(company*ratio+step, l.size)
+	}
+	l.size += (shown - l.size) * min(gain*part/min(ratio, 1), 1) // a long round counts as several
+	if late || queue || int(shown) > l.resting {
+		l.knownUntil = now + timing.Calm
+	}
+}
+
+// Refused learns that those who serve the calls have had no room for some.
+func (l *Limit) Refused(now time.Duration, company int) {
+	l.size = min(l.size, float64(company)/2)
+	l.busyUntil, l.pressedUntil, l.knownUntil = now+idleAfter, now+idleAfter, now+timing.Calm
+}
+
+// findsFloor reports whether a late call's wait is no queue's, since half the company has hardly shortened it.
+func (l *Limit) findsFloor(s Sample) bool {
+	if s.Company >= l.fullest.Company {
+		l.fullest = s
+	}
+	return !s.Busy && 2*s.Company <= l.fullest.Company && s.wait() > max(l.fullest.wait()*3/4, timing.LongQueue) && s.Took < timing.Hopeless
 }

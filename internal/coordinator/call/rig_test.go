@@ -46,6 +46,7 @@ func (soundLanes) Has(*stamp.Stamp, ident.PartySet) bool           { return true
 func (soundLanes) Serves(*stamp.Stamp) bool                        { return true }
 func (soundLanes) Hindrance(why *service.Refusal) *service.Refusal { return why }
 func (soundLanes) Latency() time.Duration                          { return 0 }
+func (soundLanes) Delays() (_, _ time.Duration)                    { return 0, 0 }
 
 func newRig(t testing.TB) *rig {
 	h := hosttest.New(1)

@@ -33,7 +33,7 @@ func (d *Dispatcher) awaiting() bool { return d.Calls.InFlight() > d.Calls.Waiti
 // takesTurns reports whether it is one of a crowd on near lanes, and the parties are no slower to reply than batches take.
 func (d *Dispatcher) takesTurns() bool {
 	f, now := &d.flights, d.Host.Now()
-	unanswered := d.awaiting() && now-f.heardAt > min(f.window.Longest(), timing.WideSpacing)+timing.Slack
+	unanswered := d.awaiting() && now-f.heardAt > min(f.longest(), timing.WideSpacing)+timing.Slack
 	return f.spacing > timing.Heartbeat && now < f.lastAt+beatsKept*f.spacing && !unanswered && d.Calls.Level() == admit.Calm
 }
 

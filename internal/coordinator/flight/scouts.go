@@ -31,7 +31,7 @@ type scouting struct {
 
 // search begins one if a batch gives cause. Many coordinators' searches would swamp the parties.
 func (d *Dispatcher) search(b *batch, age, now time.Duration) {
-	if age <= b.lane.Latency+timing.Slack || b.lane.answeredUpTo > b.SentAt {
+	if age <= b.lane.Latency+timing.Slack || b.lane.answeredUpTo > b.sentAt {
 		return
 	}
 	if s := &d.scouting; s.beganAt != 0 && now-s.beganAt < timing.SearchPause {
@@ -55,7 +55,7 @@ func (d *Dispatcher) search(b *batch, age, now time.Duration) {
 	for _, l := range d.lanes.list {
 		if r := b.requests[0]; !discordant(l) && (again || !l.doubted(now)) && d.scout(l, r, now) {
 			if d.scouting.beganAt != now {
-				d.scouting = scouting{from: b.lane, stuckFrom: b.SentAt, beganAt: now}
+				d.scouting = scouting{from: b.lane, stuckFrom: b.sentAt, beganAt: now}
 			}
 			d.scouting.dueAt = max(d.scouting.dueAt, now+l.Latency+timing.Grace)
 		}
@@ -99,7 +99,7 @@ func (l *lane) doubted(now time.Duration) bool {
 func (d *Dispatcher) worked(b *batch) {
 	b.lane.Worked()
 	b.lane.doubtedAt = 0
-	if s := &d.scouting; s.dueAt != 0 && (b.lane == s.from && b.SentAt >= s.stuckFrom || b.SentAt >= s.beganAt) {
+	if s := &d.scouting; s.dueAt != 0 && (b.lane == s.from && b.sentAt >= s.stuckFrom || b.sentAt >= s.beganAt) {
 		s.dueAt, s.found = 0, b.lane != s.from
 		d.Hurry()
 	}

@@ -12,11 +12,12 @@ type Strain uint32
 
 // The strains, least first.
 const (
-	Easy    Strain = iota // they hardly have a queue
-	Roomy                 // they have room for more
-	Busy                  // none of the others
-	Crowded               // calls wait for room here
-	Swamped               // they have a long queue, or have just lost parties under a heavy load
+	Easy     Strain = iota // they hardly have a queue
+	Roomy                  // they have room for more
+	Busy                   // none of the others
+	Crowded                // calls wait for room here
+	Swamped                // they have a long queue
+	Stricken               // some have just been lost, under a heavy load
 )
 
 // The delays at the parties, for disk and cores, that divide the strains.
@@ -29,10 +30,13 @@ const heavyRate = 1000
 func (d *Dispatcher) Strain() Strain { return Strain(d.strain.Load()) }
 
 func (d *Dispatcher) gauge() Strain {
-	switch delay, level := d.Judge.CellQueue(), d.Calls.Level(); {
+	delay, level := d.Judge.CellQueue(), d.Calls.Level()
+	switch loaded := level != admit.Calm || d.cellRate() >= heavyRate; {
 	case !d.Ready():
 		return Busy
-	case (delay > swampedDelay || d.Judge.Outage()) && (level != admit.Calm || d.cellRate() >= heavyRate):
+	case loaded && d.Judge.Outage():
+		return Stricken
+	case loaded && delay > swampedDelay:
 		return Swamped
 	case level != admit.Calm && (d.Host.Wait() > timing.Slack || d.Judge.Stalled()): // no other cell would mend that
 		return Busy

@@ -61,7 +61,7 @@ func (s *spill) steer(options []option) {
 	})
 	kept := s.kept()
 	for _, o := range others {
-		if o.strain == flight.Swamped {
+		if o.strain >= flight.Swamped {
 			if s.looks >= s.waryUntil[o.cell] {
 				s.next = 0 // the first lots go back at once
 			}
@@ -92,6 +92,8 @@ func (s *spill) steer(options []option) {
 // step is how many more lots go to a cell that has so many.
 func (s *spill) step(main, other option, kept, lots int) int {
 	switch {
+	case other.strain == flight.Stricken: // what is left of it has yet to take on its own callers' backlog
+		return -lots
 	case other.strain == flight.Swamped:
 		return -(lots + 3) / 4
 	case main.strain <= flight.Roomy && s.kept() == kept: // a queue shows only once a cell is full, so one lot goes home at a time

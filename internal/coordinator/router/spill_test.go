@@ -29,6 +29,7 @@ func TestNewIDsSpillAndComeHome(t *testing.T) {
 		{"a helper cannot sign", strains{busy, busy, easy}, 1, []helper{{2, 9}}},
 		{"home keeps some", strains{swamped, easy, easy}, 10 * stepLooks, []helper{{2, 19}, {1, 40}}},
 		{"home has room", strains{roomy, easy, easy}, 10 * stepLooks, []helper{{2, 19}, {1, 30}}},
+		{"a helper loses parties", strains{busy, busy, flight.Stricken}, stepLooks, []helper{{1, 30}}},
 		{"it has had room for long", strains{easy, easy, easy}, 50 * stepLooks, nil},
 	} {
 		var options []option

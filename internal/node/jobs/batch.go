@@ -369,7 +369,7 @@ func (b *batch) ask() {
 			b.end(t, refused(service.Retry, "the job cannot go on: the store holds a damaged request ID for it"))
 			continue
 		}
-		calls[i] = service.Call{ID: id, Key: t.Key, Path: t.Path, Message: t.Message, MessageHash: sha256.Sum256(t.Message), Caller: r, Ref: uint64(i)}
+		calls[i] = service.Call{ID: id, Key: t.Key, Path: t.Path, Message: t.Message, MessageHash: sha256.Sum256(t.Message), Limited: true, Caller: r, Ref: uint64(i)}
 		if t.Step() == job.Cancel {
 			calls[i].Op = service.Cancel
 		} else {

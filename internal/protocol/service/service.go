@@ -90,6 +90,8 @@ type Call struct {
 	Stranger bool
 	// Newcomer means that its stream has had no answer yet, so that its caller may have just lost another coordinator.
 	Newcomer bool
+	// Limited means that it is a job's, and has passed its gateway's limit. To refuse it would waste its row.
+	Limited bool
 	// Arrived, unless zero, is when it came in. Its deadline counts from then.
 	Arrived time.Time
 

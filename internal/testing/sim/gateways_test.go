@@ -253,7 +253,7 @@ func TestAHundredCoordinatorsThatLeapTogetherStayInTime(t *testing.T) {
 			batches += int(c.coordinator.Local().BatchesTotal)
 		}
 		t.Logf("%.2f%% were in time, and %d requests took %d batches", 100*l.shareInTime(), l.offered, batches)
-		w.require(batches < l.offered/6, "the batches are as small as if one left on every beat")
+		w.require(batches < l.offered/12, "the batches are as small as if one left on every beat")
 		w.require(l.shareInTime() >= 0.9, "%.1f%% were in time, and it refused %v", 100*l.shareInTime(), l.refusals)
 	})
 }

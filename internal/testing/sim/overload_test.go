@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -79,7 +81,7 @@ func TestSmallBatchesDoNotSwampStarvedParties(t *testing.T) {
 	})
 }
 
-// Only batches show a window that the parties have recovered, and calls for stored signatures need none.
+// Only batches show the limit that the parties have recovered, and calls for stored signatures need none.
 func TestStoredSignaturesAreServedAfterAnOverload(t *testing.T) {
 	onThreeSeeds(t, func(t *testing.T, seed uint64) {
 		var lookups []*call
@@ -130,5 +132,65 @@ func TestOneStallMakesNoCoordinatorSayThatItIsBehind(t *testing.T) {
 				w.require(w.behind(2*time.Second) == nil, "%v stalled once for %v, and is behind", c, stall)
 			}
 		}
+	})
+}
+
+// Calls run out of time at every step while all the parties are swamped. Each is then repeated at another coordinator.
+func TestAnOverloadLeavesNoIDInDoubt(t *testing.T) {
+	onThreeSeeds(t, func(t *testing.T, seed uint64) {
+		var repeats []*service.Call
+		c := loadCase{seconds: 5, strike: func(l *loaded) {
+			usual := l.pairTime
+			l.each(l.cluster.Everyone(), func(p *process) { l.pairTime[p.peer.Party] *= 10 })
+			l.after(time.Second, func() { l.rate, l.pairTime = steadily(0), usual })
+			l.after(3*time.Second, func() {
+				l.each(l.cluster.Everyone(), func(p *process) { l.require(p.busyUntil <= l.now, "%v is still swamped", p) })
+				for _, first := range l.sent {
+					if again := *first; first.Refusal != nil {
+						again.Refusal, again.Caller = nil, nobody{}
+						repeats = append(repeats, &again)
+						l.after(time.Duration(len(repeats))*ms/4, func() { l.hand(l.homes[1], &again) })
+					}
+				}
+			})
+		}}
+		if l := c.mustRun(t, seed); l.slowestRefusal < timing.Deadline {
+			t.Fatalf("no call ran out of time: %v", l.refusals)
+		}
+		all := len(repeats)
+		if left := slices.DeleteFunc(repeats, func(c *service.Call) bool { return c.Signature != [64]byte{} }); len(left) > 0 {
+			t.Errorf("%d of %d repeats got no signature, but %v", len(left), all, left[0].Refusal)
+		}
+	})
+}
+
+// A party that cannot read one key refuses the batch as a busy one does, but reports no queue.
+func TestARefusedBatchIsNoOverloadWithoutAQueue(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		refused := false
+		w.rewrite(set(1), func(m wire.Message) {
+			if shares, ok := m.(*wire.Shares); ok {
+				*shares, refused = wire.Shares{Ticket: shares.Ticket, Fault: wire.FaultBusy}, true
+			}
+		})
+		w.submit(c1, w.fresh(c1))
+		w.run(100 * ms)
+		w.require(refused, "party 1 was not in the lane")
+
+		w.filter = func(pc parcel) bool { return pc.kind != wire.TypeShares }
+		spends := tap[*wire.Spend](w)
+		clump := make([]request, 2*admit.Least)
+		for i := range clump {
+			clump[i] = w.fresh(c1)
+		}
+		w.submit(c1, clump...)
+		w.run(40 * ms)
+		sent := map[string]bool{}
+		for _, spend := range *spends {
+			for _, item := range spend.m.Items {
+				sent[string(item.Message)] = true
+			}
+		}
+		w.require(len(sent) >= len(clump), "only %d calls of %d have left", len(sent), len(clump))
 	})
 }
