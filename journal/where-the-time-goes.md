@@ -119,3 +119,42 @@ It has [the mends to recovery](votes-recover.md), and an SDK that holds its retr
 2. **A party's turn,** which also [stops a cell of 8-core signers](runs/cells-on-separate-machines.md#where-three-cells-stop) at 240,000 a second. Moving more work off it added hops, and lost more than it gained on a full machine.
 3. **24 to 30 ms between an SDK and its coordinator,** and 5 at the door. Those waits buy larger messages, so shortening them would worsen the first point.
 4. **The vote's round,** 37 ms of a typical call while all are up. It is the price of [leaving no ID in doubt](votes.md).
+
+## On one machine, on the way to 0.9.0
+
+One run of the same workload with callers at their sites, cut to 30 s with failures of 4 s, on 24 cores with AVX-512. The host withheld 0.2 cores, and V was 60 µs. The build, `eac74466`, had the first of [the changes for returns](returns.md), and not [those for failures](unlike-a-stall.md). A probe logged one call in four. No later traced run had a quiet host, so **there is no such table of the release itself**; [its runs](runs/speed-of-0.9.0.md) have only the totals.
+
+| | All up | The failure | Three down | The return's first 1.5 s |
+|---|---|---|---|---|
+| **The limit,** ms at a / b / c | 40 / 40 / 100 | 125 / 135 / 205 | 70 / 90 / 120 | 70 / 90 / 120 |
+| Half done | 73 / 73 / 132 | 123 / 137 / 225 | 103 / 124 / 155 | 116 / 136 / 175 |
+| 90% done | 85 / 87 / 173 | 206 / 239 / 283 | 113 / 133 / 165 | 159 / 208 / 214 |
+| 99% done | 101 / 105 / 199 | 258 / 304 / 370 | 129 / 148 / 179 | 206 / 281 / 270 |
+| In time | 100% | 87% | 100% | 98.2% |
+| **A typical call; the slowest 1%, in ms** | **78; 196** | **155; 387** | **120; 179** | **132; 280** |
+| The harness and the SDK, out and back | 12; 12 | 10; 12 | 9; 15 | 18; 79 |
+| Failed tries | 0; 0 | 9; 157 | 0; 1 | 1; 17 |
+| At the door, or on a lane that failed | 2; 8 | 12; 22 | 2; 17 | 5; 11 |
+| Computing | 3; 3 | 7; 9 | 4; 4 | 6; 16 |
+| The lane's distance | 20; 68 | 70; 70 | 70; 70 | 47; 42 |
+| In transit beyond that, or waiting for a step | 6; 28 | 12; 12 | 5; 10 | 17; 39 |
+| Syncing the claim | 5; 5 | 6; 5 | 6; 7 | 7; 9 |
+| The vote, and storing | 29; 71 | 30; 99 | 25; 56 | 31; 68 |
+
+The nodes kept 7.9 cores busy, and the harness 7.7. Calls mostly wait for distance, and each site's median is within twice its limit. The last are the far site's: in calm, those that had strayed onto a lane of 70 ms; at the failure, those whose coordinator died after their shares were out.
+
+### What stands in the way
+
+**The failure** makes 1,100 to 1,400 calls late on a quiet host, as it did with 0.8.0. The coordinator acts about 20 ms after it could, and the backlog then takes 25 to 70 ms more than its distance: a megabyte is paced out in 15 ms, and each party's one step is 60 to 100% busy for 80 ms.
+
+**A return to a starved host still collapses.** In one traced run the host withheld five of 24 cores. With three down, every call was in time. At the return:
+
+| | Three down | 1 to 4 s after |
+|---|---|---|
+| The parties' cores | 3.7 | 6.4 to 7.3 |
+| A batch | 100 calls | 45 to 66 |
+| Signatures also proposed whole, each second | 0 | 10,000 to 24,000 |
+| Calls on the old lane of 70 ms | All | 26 to 53%, though the near ones were stocked |
+| The median | 155 ms | 280 to 530 ms |
+
+So the return itself adds three quarters to the parties' work, and the delay then adds more. By reading, a queue has the load shared out among the lanes that are not young, of which the old one is one in three. We did not try keeping a cell on one lane for as long as its cores are short.

@@ -15,6 +15,6 @@
 
 At 3% of their load on four cores, one run of `power-losses.json` through its first fault kept 99.78%. One of `udp-shut.json` kept 90% as UDP was shut, and fell to almost none from 28 s on, with 3.4 cores busy on a shared machine. That was not traced.
 
-**Test**, expected to fail: `TestCallsStayInTimeWhenThreeBusyMachinesLosePower` in `internal/testing/sim`. Its messages cost no CPU, so it takes parties that are nine tenths busy to show the miss. With [votes](../votes-callers.md), 25 to 36 calls are late there over ten seeds, where 28 may be and some 70 were. With idle cores, every triple now keeps 99.8%. On [real processes](../votes-recover.md#the-result) a fault makes 1,500 to 2,900 calls late, where 900 may be.
+**Test**, expected to fail: `TestCallsStayInTimeWhenThreeBusyMachinesLosePower` in `internal/testing/sim`. Its messages cost no CPU, so it takes parties that are nine tenths busy to show the miss. With [votes](../votes-callers.md), 25 to 36 calls are late there over ten seeds, where 28 may be and some 70 were. With idle cores, every triple now keeps 99.8%. On [real processes](../votes-recover.md#the-result) a fault made 1,500 to 2,900 calls late, where 900 may be. [Noticing it sooner](../unlike-a-stall.md) gained in the simulator, and nothing on [real processes](../runs/speed-of-0.9.0.md), where a freeze makes 1,100 to 1,400 late.
 
 State: open
