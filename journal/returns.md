@@ -34,4 +34,4 @@ The fourth was found only once the first was mended. The near lane was stocked a
 
 For its first second, a return still leaves the far site about 50 ms to spare. To declare only the old lane until another is stocked would add 20, but IDs would stay in doubt if a member then died.
 
-A coordinator that has restarted gets few sessions back, and runs on one thread. When others then died, it took 60 to 80 ms to widen under the rush of connections. Seven connections in a row now widen it at once. That was not timed by itself.
+A coordinator that has restarted gets few sessions back, and runs on one thread. When others then died, it took 60 to 80 ms to widen under the rush of connections. We had seven connections in a row widen it at once, and took that out again: [the same idea](surge-threads-for-connections.patch) had shown no gain, and `coordinator-restarts` stayed within its old range.

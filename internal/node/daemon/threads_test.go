@@ -1,9 +1,7 @@
 package daemon
 
 import (
-	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
@@ -59,32 +57,5 @@ func TestABacklogGetsAllThreadsBeforeTheNextLook(t *testing.T) {
 	})
 	if given != (gear{threads: 5, hurry: true}) || box.gear != given {
 		t.Errorf("the process was given %+v, and keeps %+v", given, box.gear)
-	}
-}
-
-// pausing has a connection after each pause.
-type pausing struct {
-	net.Listener
-	pause time.Duration
-}
-
-func (l pausing) Accept() (net.Conn, error) {
-	time.Sleep(l.pause)
-	return nil, nil
-}
-
-func TestARushOfConnectionsIsABacklog(t *testing.T) {
-	for pause, want := range map[time.Duration]int{rushGap: 1, 2 * rushGap: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			b := backlog{seen: make(chan struct{}, 1)}
-			b.from.Store(1 + backlogFrom)
-			r := rush{Listener: pausing{pause: pause}, backlog: &b}
-			for range 1 + backlogFrom {
-				_, _ = r.Accept()
-			}
-			if len(b.seen) != want {
-				t.Errorf("connections %v apart were seen as %d backlogs", pause, len(b.seen))
-			}
-		})
 	}
 }
