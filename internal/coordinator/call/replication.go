@@ -125,7 +125,7 @@ func (t *Table) expect(groups []*group, from ...ident.Peer) wire.Ticket {
 	p := &publication{ticket: host.NewTicket(t.Host), at: t.Host.Now(), groups: groups, owing: slices.Clone(from)}
 	ps.byTicket[p.ticket] = p
 	ps.fresh = append(ps.fresh, p)
-	awaited := partiesOf(from) & t.Judge.Punctual()
+	awaited := partiesOf(from) & t.Judge.Unsuspected()
 	for _, g := range groups {
 		for part := range g.each {
 			part.awaited |= awaited

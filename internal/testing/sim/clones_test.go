@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/known"
@@ -206,6 +207,31 @@ func TestACloneHidesNoVote(t *testing.T) {
 			})
 		}
 	}
+}
+
+// On a quiet host a coordinator soon suspects a late party. The one voter that is no clone is late by less than a silence.
+func TestACloneHidesNoVoteBehindABriefDelay(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.stretch(set(1, 2, 3), 0)
+		r := w.fresh(c1) // under a stamp in which the clones have seats
+		w.run(25 * time.Second)
+		for i := range time.Duration(100) { // so that the beats are brisk
+			w.after(i*10*ms, func() { w.submit(c2, w.fresh(c2)) })
+		}
+		w.run(700 * ms)
+		voter, overdue := w.first(4), false
+		release := w.hold(func(pc parcel) bool {
+			late := pc.from() == voter && pc.to.owner == c2 && (overdue || pc.kind == wire.TypeBeat)
+			overdue = overdue || late
+			return late || pc.kind == wire.TypePublish && pc.from() == c1
+		})
+		w.require(w.runUntil(promise, func() bool { return overdue }), "the voter sent no beat")
+		w.after(timing.Silence-timing.Slack, release)
+		w.mustSign(c1, r)
+		w.run(timing.Heartbeat)
+		w.await(w.resend(c2, r, 2))
+		w.mustGiveOne(r, c1, c2)
+	})
 }
 
 // The three that are not members say nothing, or that they have promised the highest ballot.
