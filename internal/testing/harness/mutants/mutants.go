@@ -19,7 +19,7 @@ import (
 )
 
 // Rules is the highest number of a rule in docs/design/protocol.md, which has none from firstUnused to lastUnused.
-const Rules, firstUnused, lastUnused = 43, 37, 39
+const Rules, firstUnused, lastUnused = 46, 37, 39
 
 // The ways in which a list of breaks fails.
 var (
