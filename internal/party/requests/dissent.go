@@ -9,7 +9,7 @@ import (
 )
 
 // To deny a signature takes the word of every seat (rule 31), and a client needs the leave of only t operators. So a party
-// that refuses a request still says, if pressed, that it has nothing of its ID. And a seat that missed or refused
+// that refuses a request still says, if pressed, what it has done for its ID. And a seat that missed or refused
 // a cancel takes it from t other seats, of which one is honest, and so has seen the client's own order.
 
 // maxHearsay bounds the cancels that one party's word is kept for. A coordinator has them told again.
@@ -49,17 +49,18 @@ func pressed(q *wire.Question, row *check.Row) bool {
 	return q.Presses && !row.Allowed && row.Verdict.Denies()
 }
 
-// dissent is find for such a question. The seat may be nil. If there is a share, a vote or a result, it only refuses.
+// dissent is find for such a question. The seat may be nil. It owns to a share or a vote, which shows no part
+// of a signature. If there is a result, or one may be coming, it only refuses.
 func (b *Book) dissent(s *names.Stamp, row *check.Row) wire.Finding {
 	f := b.seatless()
 	if s != nil {
 		f, _, _ = s.Peek(ident.Incarnation{}, &wire.Question{Purpose: wire.Lookup}, row, b.Host.Now())
 	}
-	if f.Signed || f.Voted || f.Flying || f.Verdict == wire.Settled || f.Verdict == wire.Unread {
+	if f.Flying || f.Verdict == wire.Settled || f.Verdict == wire.Unread {
 		return wire.Finding{Verdict: row.Verdict}
 	}
 	if f.Verdict == wire.Held { // which would call for a higher ballot
-		f = wire.Finding{Verdict: wire.Vacant}
+		f.Verdict, f.Round = wire.Vacant, 0
 	}
 	f.Dissent = row.Verdict
 	return f

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -45,6 +46,28 @@ func TestAnOperatorThatRefusesAClientEndsNoFinalAnswerWhileAPartyWithoutASeatIsA
 	})
 }
 
+// Party 1 is in the lane, and the others are not.
+func TestOperatorsThatRefuseAClientKeepNoCrashedCoordinatorsIDInDoubt(t *testing.T) {
+	for _, operators := range []ident.PartySet{set(1), set(1, 2, 3), set(7), set(5, 6, 7)} {
+		for name, stage := range stages {
+			t.Run(fmt.Sprint(operators, name), func(t *testing.T) {
+				revocations(t, func(w *world, edit func(*policy.Rules)) {
+					c1, c2 := w.open()
+					w.mustCarry(1, c1, c2)
+					r := w.fresh(c1)
+					stage(w, c1, r)
+					w.kill(c1)
+					w.revoke(edit, operators)
+					w.filter = nil
+					w.run(100 * ms)
+					w.finalAnswers([]request{cancelOf(r)}, 2*time.Second)
+					w.finalAnswers([]request{r}, time.Second)
+				})
+			})
+		}
+	}
+}
+
 func TestAPartyThatRefusesAClientNeitherShowsNorDeniesItsSignature(t *testing.T) {
 	for name, sign := range map[string]func(*world, *process, request){
 		"a result": func(w *world, via *process, r request) { w.mustSign(via, r) },
@@ -67,7 +90,9 @@ func TestAPartyThatRefusesAClientNeitherShowsNorDeniesItsSignature(t *testing.T)
 				member.step(func(p *process) { p.receive(c1.peer, pressing) })
 				w.run(100 * ms)
 				f := (*findings)[0].m.Findings[0]
-				w.require(f.Verdict.Denies() && f == wire.Finding{Verdict: f.Verdict}, "it said %+v", f)
+				refuses := f.Verdict.Denies() && f == wire.Finding{Verdict: f.Verdict}
+				owns := f.Dissent.Denies() && f == wire.Finding{Verdict: wire.Vacant, Dissent: f.Dissent, Signed: true, Age: f.Age}
+				w.require(name == "a result" && refuses || name == "a share" && owns, "it said %+v", f)
 			})
 		})
 	}
