@@ -19,7 +19,7 @@ Only the chosen ones were built.
 | The writer | A process, with one row | A counter that the store raises lets a stale copy pass the mark. A writer for each `Store` gives a row for each job, since the manual makes one for each. |
 | When | After the outcome's commit, in rounds that jobs share | A mark within each swap would make a process's jobs take turns at one row. The mark's transaction must find the outcomes, or a restore between the two would pass. |
 | Room at the parties | One account for all clients, whose oldest mark goes | A quota that refuses lets one tenant, or a suite of tests that makes many tables, stop every new store for good, and a handover too. Eviction at worst leaves a store as it was in 0.8.0. The kind of a mark is under its signature, so that nobody can move a gateway's there. |
-| `AcceptLoss` | It stores the time, which excuses and ends the writers born before | A new identity would be undone by a snapshot from just before the acceptance. |
+| `AcceptLoss` | It stores the time, which excuses the marks made before, and ends the writers born before | A new identity would be undone by a snapshot from just before the acceptance. |
 
 ## Cost
 
@@ -37,6 +37,6 @@ Only the chosen ones were built.
 - The first jobs after a restore are signed at the parties and stored, though not given. The table is then spoiled for workers of every release, until `AcceptLoss`.
 - Jobs that a program on 0.8.0's SDK ends have no mark. Nor have those of a program's own `JobStore`.
 - A dishonest coordinator can hide marks. Any client can push other stores' out with 2,048 of its own. Either does harm only together with a restore.
-- A snapshot from before the table was made is another store.
+- A snapshot from before the table was made is another store. So is a dump from before its first mark.
 - If the lost server's clock was ahead, `AcceptLoss` must be repeated once that time has passed.
 - The guesses of `descent.go` remain, so a promotion that lost nothing still needs `AcceptLoss`.

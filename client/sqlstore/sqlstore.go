@@ -90,7 +90,7 @@ const (
 	isMark     = `job BETWEEN ` + markPrefix + ` AND ` + markPrefix + ` || 'z' AND request_id <> 'replaced'`
 	addMark    = `PERFORM pg_advisory_xact_lock(hashtext('oncesigmark'));
 INSERT INTO oncesig_jobs (job, digest, request_id, signature)
-SELECT concat(` + markPrefix + `, (extract(epoch FROM clock_timestamp()) * 1e6)::bigint), '', '', ''
+SELECT concat(` + markPrefix + `, ` + clock + `), '', '', ''
 WHERE NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + `) ON CONFLICT DO NOTHING;`
 )
 
@@ -154,8 +154,9 @@ func (s *Store) exec(ctx context.Context, message string) error {
 }
 
 // AcceptLoss has a store go on after a failover or a restore. A job that it has lost will be signed again if it is sent again.
+// Stop the workers at any other copy first: whichever copy next ends a job stops the rest.
 func (s *Store) AcceptLoss(ctx context.Context) error {
-	return s.exec(ctx, durable.Begin+`UPDATE oncesig_jobs SET digest = `+nextBirth+`, request_id =
+	return s.exec(ctx, durable.Begin+`UPDATE oncesig_jobs SET digest = int8send(`+nextBirth+`), request_id =
 	CASE job WHEN (SELECT max(job) FROM oncesig_jobs WHERE `+isMark+`) THEN '' ELSE 'replaced' END WHERE `+isMark+`;`+guard+commit)
 }
 

@@ -19,16 +19,24 @@ import (
 )
 
 // The parties witness the table by rule 40. Each process is a writer, whose row's digest is the number of its latest mark.
-// All its marks have the time of its birth. The digest of the table's own mark, in descent.go, is when a loss was
-// last accepted. That excuses the writers born before, and ends them. These numbers are 8 bytes, so they compare as bytes.
+// The digest of the table's own mark, in descent.go, is when a loss was last accepted. That excuses
+// the marks made before, and ends the writers born before. These numbers are 8 bytes, so they compare as bytes.
 const (
-	// identity is the same in every copy of the server's files, and gives their key. It and nextBirth are expressions on the table's own mark.
-	identity  = `concat_ws(' ', (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), job)`
-	nextBirth = `int8send(greatest((extract(epoch FROM clock_timestamp()) * 1e6)::bigint, ('x' || encode(digest, 'hex'))::bit(64)::bigint + 1))`
-	readBirth = `SELECT ` + identity + `, ` + nextBirth + ` FROM oncesig_jobs WHERE ` + isMark
+	// identity gives the key of every copy of the table. It and nextBirth are expressions on the table's own mark. It begins as
+	// the server's, which snapshots share, and is then kept in a row for dumps to carry. A dump's is older than the table that takes it.
+	identity = `coalesce((SELECT digest FROM oncesig_jobs WHERE ` + isIdentity + ` ORDER BY job LIMIT 1),
+	textsend(concat_ws(' ', (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), job)))`
+	identityPrefix = `rpad('oncesigidentity', 101, '0')`
+	isIdentity     = `job BETWEEN ` + identityPrefix + ` AND ` + identityPrefix + ` || 'z'`
+	keepIdentity   = `INSERT INTO oncesig_jobs (job, digest, request_id, signature) SELECT ` + identityPrefix + ` || substr(job, 102), ` + identity + `, '', ''
+FROM oncesig_jobs WHERE ` + isMark + ` AND NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isIdentity + `) ON CONFLICT DO NOTHING;`
+
+	clock     = `(extract(epoch FROM clock_timestamp()) * 1e6)::bigint`
+	nextBirth = `greatest(` + clock + `, ('x' || encode(digest, 'hex'))::bit(64)::bigint + 1)`
+	readBirth = `SELECT ` + identity + `, ` + nextBirth + `, ` + clock + ` FROM oncesig_jobs WHERE ` + isMark
 
 	// lacks is a condition on that row too: the table lacks one of some marks.
-	lacks = `EXISTS (SELECT FROM (VALUES ('', ''::bytea, ''::bytea)%s) AS m (writer, number, born) WHERE m.born > oncesig_jobs.digest
+	lacks = `EXISTS (SELECT FROM (VALUES ('', ''::bytea, ''::bytea)%s) AS m (writer, number, made) WHERE m.made > oncesig_jobs.digest
 	AND NOT EXISTS (SELECT FROM oncesig_jobs AS w WHERE w.job = m.writer AND w.digest >= m.number))`
 
 	// storeMark fails with outdated unless the table has some jobs' states or later ones, and is all that the writer knew it to be.
@@ -38,7 +46,7 @@ const (
 		WHERE j.job = e.job AND e.id = ANY (j.earlier_request_ids || j.request_id) AND e.signature IN ('', j.signature))) THEN
 		RAISE USING ERRCODE = '` + outdated + `', MESSAGE = 'oncesig_jobs has just lost or deleted rows; send the job again';
 	END IF;
-END $$;
+END $$;` + keepIdentity + `
 INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES (%s, %s, '', '') ON CONFLICT (job) DO UPDATE SET digest = greatest(oncesig_jobs.digest, excluded.digest);`
 	outdated = "OS002"
 
@@ -49,8 +57,14 @@ INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES (%s, %s, ''
 // roundLimit is a little more than standbys are waited for.
 const roundLimit = 6 * time.Second
 
+// errUnheard ends a round, and no call that has more time.
+var errUnheard = errors.New("the parties did not answer")
+
 // idleAfter is how long a writer goes by the parties' last word. It is too short for a restore, and long enough for a busy writer never to ask twice.
 const idleAfter = 250 * time.Millisecond
+
+// clockLife is how long a writer tells the server's time by its own clock.
+const clockLife = time.Minute
 
 // row is a job's state, as one copy of the table had it.
 type row struct {
@@ -66,6 +80,9 @@ type writer struct {
 
 	// The rest belongs to the round.
 	born   bool
+	birth  int64 // by the server's clock, in microseconds, as is the next
+	clock  int64
+	read   time.Time // when the server gave that
 	polled time.Time
 	key    *mark.Key
 	own    mark.Mark
@@ -85,6 +102,9 @@ func (s *Store) writerFor(parties *durable.Parties) *writer {
 // settle returns nil once no copy of the table that lacks the state can sign or end the job.
 func (w *writer) settle(ctx context.Context, r row) error {
 	_, err := w.rounds.Do(ctx, "", []row{r})
+	for errors.Is(err, errUnheard) && ctx.Err() == nil {
+		_, err = w.rounds.Do(ctx, "", []row{r})
+	}
 	if err != nil && ctx.Err() != nil {
 		return errors.Join(&client.Refusal{Code: client.ErrRetry, Message: "the parties have not yet witnessed the job"}, err)
 	}
@@ -99,11 +119,14 @@ func (w *writer) serve(rows []row) ([]struct{}, error) {
 		w.born = false
 		err = w.round(ctx, rows)
 	}
+	if errors.Is(err, client.ErrRetry) && ctx.Err() != nil {
+		err = errors.Join(errUnheard, err)
+	}
 	return make([]struct{}, len(rows)), err
 }
 
 func (w *writer) round(ctx context.Context, rows []row) error {
-	if !w.born || time.Since(w.polled) > idleAfter {
+	if !w.born || time.Since(w.polled) > idleAfter || time.Since(w.read) > clockLife {
 		if err := w.begin(ctx); err != nil {
 			return err
 		}
@@ -113,11 +136,12 @@ func (w *writer) round(ctx context.Context, rows []row) error {
 		values[i] = "(" + textLiteral(r.job) + ", " + textLiteral(r.RequestID) + ", " + bytesLiteral(r.Signature) + ")"
 	}
 	w.own.Number++
-	err := w.exec(ctx, fmt.Sprintf(storeMark, numberLiteral(w.own.Time), lacking(w.known),
+	err := w.exec(ctx, fmt.Sprintf(storeMark, numberLiteral(w.birth), lacking(w.known),
 		strings.Join(values, ", "), rowOf(w.own.Writer), numberLiteral(w.own.Number))+commit)
 	if err != nil {
 		return err
 	}
+	w.own.Time = max(w.own.Time, w.clock+time.Since(w.read).Microseconds())
 	signed := w.key.Sign(w.own, slices.Collect(maps.Values(w.known)))
 	w.known[w.own.Writer] = w.own
 	if err = w.poll(ctx, &signed); err != nil {
@@ -129,11 +153,11 @@ func (w *writer) round(ctx context.Context, rows []row) error {
 // begin has a writer that is new or has been idle ask the parties first, since a mark in a stale copy would stop the sound one too.
 func (w *writer) begin(ctx context.Context) error {
 	type birth struct {
-		identity string
-		time     []byte
+		identity    string
+		time, clock int64
 	}
 	born, err := inSession(ctx, w.db, func(ctx context.Context, conn *sql.Conn) (b birth, err error) {
-		if err = scanIn(ctx, conn, readBirth, nil, &b.identity, &b.time); err == nil {
+		if err = scanIn(ctx, conn, readBirth, nil, &b.identity, &b.time, &b.clock); err == nil {
 			_, err = conn.ExecContext(ctx, commit)
 		}
 		return b, err
@@ -141,9 +165,10 @@ func (w *writer) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	w.clock, w.read = born.clock, time.Now()
 	if key := mark.NewKey(born.identity); !w.born || key.Store() != w.key.Store() {
-		w.key, w.known = key, nil
-		w.own = mark.Mark{Writer: mark.Writer{len(mark.Run{}): mark.ClientSlot}, Time: int64(binary.BigEndian.Uint64(born.time))}
+		w.key, w.known, w.birth = key, nil, born.time
+		w.own = mark.Mark{Writer: mark.Writer{len(mark.Run{}): mark.ClientSlot}, Time: born.time}
 		rand.Read(w.own.Writer[:len(mark.Run{})])
 	}
 	err = w.poll(ctx, nil)

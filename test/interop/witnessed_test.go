@@ -102,6 +102,75 @@ func TestSignJobSignsNoJobAgainAfterASnapshotIsRestoredInPlace(t *testing.T) {
 	}
 }
 
+// Its marks would bear times from before the acceptance.
+func TestAnAcceptanceByAFastClockExcusesNoLaterLossOfARunningWorker(t *testing.T) {
+	t.Parallel()
+	cluster, d := testcluster.Start(t, testcluster.Options{}), startPostgres(t)
+	worker := ownJobs{cluster, cluster.Client(), d.open("postgres", postgresPort)}
+	worker.end("kept", false)
+	d.execute("UPDATE oncesig_jobs SET digest = int8send((extract(epoch FROM now() + '1 hour') * 1e6)::bigint) WHERE job LIKE 'oncesigmark%'")
+	d.must(sqlstore.New(worker.db).AcceptLoss(t.Context()))
+	d.copyFiles()
+	worker.end("payout", false)
+	d.takeOver()
+	if _, refused := (ownJobs{cluster, cluster.Client(), worker.db}).end("payout", false); !refused {
+		t.Error("the loss passed")
+	}
+}
+
+// dumpTo loads a dump into a new database, whose table Schema may have made first, and accepts the loss there.
+func (d *database) dumpTo(name string, schemaFirst bool) *sql.DB {
+	d.execute("CREATE DATABASE " + name)
+	db, err := sql.Open("pgx", fmt.Sprintf("user=test dbname=%s sslmode=disable host=%s port=%d", name, d.dir, postgresPort))
+	d.must(err)
+	d.Cleanup(func() { d.must(db.Close()) })
+	d.tool("pg_dump", map[bool]string{true: "--data-only", false: "--no-owner"}[schemaFirst], "-f", "dump")
+	if schemaFirst {
+		_, err = db.Exec(sqlstore.Schema)
+		d.must(err)
+	}
+	d.tool("psql", "-d", name, "-f", "dump")
+	d.must(sqlstore.New(db).AcceptLoss(d.Context()))
+	return db
+}
+
+func TestOnlyOneOfASQLStoreAndItsDumpEndsAJob(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	for _, schemaFirst := range []bool{false, true} {
+		for _, movedFirst := range []bool{true, false} {
+			d := startPostgres(t)
+			old := ownJobs{cluster, cluster.Client(), d.open("postgres", postgresPort)}
+			old.end("kept", false)
+			first, second := old, ownJobs{cluster, cluster.Client(), d.dumpTo("moved", schemaFirst)}
+			if movedFirst {
+				first, second = second, first
+			}
+			if _, refused := first.end("payout", false); refused {
+				t.Fatalf("with the schema first (%t) and the dump first (%t), neither copy goes on", schemaFirst, movedFirst)
+			}
+			if _, refused := second.end("payout", false); !refused {
+				t.Errorf("with the schema first (%t) and the dump first (%t), both copies ended the job", schemaFirst, movedFirst)
+			}
+		}
+	}
+}
+
+func TestASwapWaitsForThePartiesUntilItsOwnDeadline(t *testing.T) {
+	t.Parallel()
+	d, away := startPostgres(t), true
+	parties := &durable.Parties{Show: func(ctx context.Context, _ mark.Store, _ *mark.Signed) (mark.Heard, error) {
+		if !away {
+			return nil, nil
+		}
+		<-ctx.Done()
+		away = false
+		return nil, &client.Refusal{Code: client.ErrRetry}
+	}}
+	_, err := sqlstore.New(d.open("postgres", postgresPort)).Swap(parties.Into(t.Context()), "job", "", client.JobState{RequestID: "first"})
+	d.must(err)
+}
+
 func TestARestoredSQLStoreSendsNoJobThatWasCancelled(t *testing.T) {
 	t.Parallel()
 	cluster, d := testcluster.Start(t, testcluster.Options{}), startPostgres(t)
