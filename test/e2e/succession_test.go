@@ -317,6 +317,23 @@ func TestTheRetirementCheckDoesNotMissKeysThatAreMadeMeanwhile(t *testing.T) {
 	})
 }
 
+func TestTheRetirementCheckDoesNotMissFreezesThatAreMadeMeanwhile(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	c.handOver(next)
+	c.MoveTo(next.Cluster, c.Coordinators...)
+	c.awaitMove(c.api)
+	evidence := retire.Evidence{OldConfig: c.Party(1).Config, Export: func(x *retire.Evidence) error {
+		x.OldBackup = c.file("backup")
+		c.awaitOutput(true, "it has a successor", 1, "backup", "export", "--config", x.OldConfig, x.OldBackup)
+		c.awaitOutput(true, "1 frozen", 1, "keys", "freeze", "key-1", "--path", "1/5")
+		c.awaitOutput(false, "lacks 1 of the party's freezes", 1, "backup", "verify", "--config", x.OldConfig, x.OldBackup)
+		return nil
+	}}
+	items, err := retire.Check(t.Context(), evidence, time.Now())
+	c.Must(errors.Join(err, items[0].Missing))
+}
+
 // Whoever has a retired epoch's secrets must not be able to plant keys, whatever manifest the hosts supply.
 func TestAnOlderManifestUndoesNoRetirement(t *testing.T) {
 	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}}).separate()

@@ -64,6 +64,10 @@ type side struct {
 	cfg     config.Party
 	inForce *manifest.Manifest // which may be later than the host's file
 	holding *oncall.Holding    // of a successor's party
+
+	// What an old party has, which need not be running.
+	stored backup.Holding
+	unread error
 }
 
 func load(path string) (s *side, err error) {
@@ -98,7 +102,11 @@ func Check(ctx context.Context, x Evidence, now time.Time) ([]Item, error) {
 	case old == nil && (x.OldBackup != "" || x.OldAudit != ""):
 		return nil, errors.New("--old-backup and --old-audit go with --old-config")
 	}
-	if next != nil { // first, so that keys made meanwhile do not count against the backup
+	// These come first, so that keys and freezes that are made meanwhile do not count against the backups.
+	if old != nil {
+		old.stored, old.unread = old.Survey(os.DirFS(old.cfg.DataDir))
+	}
+	if next != nil {
 		next.holding = oncall.AskHolding(ctx, next.Operator, &next.cfg, x.Gone...)
 	}
 	if x.Export != nil {
@@ -196,9 +204,9 @@ func (x Evidence) verify(ctx context.Context, s *side, dir, flag string, compare
 	return contents{held, report}, cmp.Or(errors.Join(report.Problems...), readErr, report.Err(), report.Short(), compare(ctx, report))
 }
 
-// covered fails unless a backup has all that is in the data directory of a party, which need not be running.
+// covered fails unless a backup has all that was in an old party's data directory.
 func (s *side) covered(_ context.Context, report *backup.Report) error {
-	own, err := s.Survey(os.DirFS(s.cfg.DataDir))
+	own, err := s.stored, s.unread
 	difference, compareErr := report.Compare(own)
 	if difference.Lacking > 0 {
 		err = fmt.Errorf("it lacks %d transcripts; run `oncesig backup export`", difference.Lacking)
