@@ -318,7 +318,7 @@ func TestTheRetirementCheckDoesNotMissKeysThatAreMadeMeanwhile(t *testing.T) {
 }
 
 func TestTheRetirementCheckDoesNotMissFreezesThatAreMadeMeanwhile(t *testing.T) {
-	c := start(t, twoOfThree(1)).separate()
+	c := start(t, twoOfThree(1)).own().separate()
 	next := c.successor(twoOfThree(1))
 	c.handOver(next)
 	c.MoveTo(next.Cluster, c.Coordinators...)
