@@ -20,6 +20,8 @@ const (
 	floodFrom, floodAt, forgetting = 1.15, 1.5, 0.01
 	// A flood keeps at most mostQueued in the queue, as in FAST TCP. All meet the same one, so whoever gets most gives way first.
 	mostQueued = 800
+	// A flood that is left so little company for a second, and still waits for idle servers, has met a floor.
+	starved = 5 * Least
 	// A door that is offered more than modestRate is the less lenient.
 	modestRate = 7500
 	// A wait of queueFrom is a queue, until it has halved.
@@ -47,6 +49,7 @@ type Limit struct {
 	queued    bool
 	lateSince time.Duration // for every call, or zero
 	fullest   Sample        // of those calls
+	fedAt     time.Duration // when a call last had more company than starved, a short wait, or servers that were not idle
 
 	// These are times until which it is not idle, is pressed, and knows better than to rest.
 	busyUntil, pressedUntil, knownUntil time.Duration
@@ -60,6 +63,7 @@ type Sample struct {
 	Trips   time.Duration // the part of that which is no wait
 	Detour  time.Duration // the part of Trips that the nearest parties would have saved
 	Busy    bool          // those who served them report a queue, so no wait is a floor
+	Idle    bool          // they report next to none
 	// Intruding says that they are part of a leap beside other clients' calls, which must not raise the limit.
 	Intruding bool
 }
@@ -79,7 +83,7 @@ func (s Sample) aim(rate, leniency float64) time.Duration {
 // Size is the weight that may be past the door. It is the resting one unless calls have lately shown another.
 func (l *Limit) Size(now time.Duration, resting int) int {
 	if now >= l.busyUntil {
-		l.wait, l.floor, l.queued, l.lateSince, l.knownUntil = 0, 0, false, 0, 0
+		l.wait, l.floor, l.queued, l.lateSince, l.knownUntil, l.fedAt = 0, 0, false, 0, 0, now
 	}
 	if l.resting = resting; now >= l.knownUntil {
 		l.size = float64(resting)
@@ -135,15 +139,20 @@ func (l *Limit) Observe(now time.Duration, s Sample, door Level) {
 		l.floor = 0
 	}
 	l.wait += time.Duration(float64(s.wait()-l.wait) * part)
+	if s.Company > starved || s.wait() <= timing.ShortQueue || !s.Idle {
+		l.fedAt = now
+	} else if l.floor == 0 && door == Shedding && now-l.fedAt >= idleAfter {
+		l.floor, l.size = s.wait(), max(l.size, float64(l.resting))
+	}
 	queue := l.wait-l.floor > queueFrom
 	l.queued = queue || l.queued && l.wait-l.floor > queueFrom/2
 
 	l.answered.Add(now, float64(s.Weight))
 	flood, offered, rate := 0.0, l.offered.PerSecond(now), l.answered.PerSecond(now)
-	switch door {
-	case Calm:
+	switch {
+	case door == Calm, l.floor > timing.ShortQueue && s.wait()-l.floor < timing.Spacing: // or the door would shed for good
 		l.usual = max(l.usual*(1-forgetting*part), rate)
-	case Shedding:
+	case door == Shedding:
 		flood = min(max(offered/max(l.usual, 1)-floodFrom, 0)/(floodAt-floodFrom), 1)
 	}
 	ratio := min(((1-flood)*float64(l.floor)+float64(s.aim(rate, (1-flood)*min(modestRate/offered, 1))))/float64(max(s.Took, 1)), growth)

@@ -10,10 +10,11 @@ import (
 
 const resting = 1755
 
-// cell serves batches in turn, and answers after its trips. From 8 s, it adds a delay that no queue causes.
+// cell serves batches in turn, and answers after its trips. From some time, it adds a delay that no queue causes.
 type cell struct {
 	rate           int // of calls a second
 	trips, extra   time.Duration
+	extraAt        time.Duration
 	stallAt, stall time.Duration
 	paced          bool // doors send no more than a lump at once while calls wait
 }
@@ -44,9 +45,10 @@ func (c cell) run(offered, doors int) (answered []int, longest time.Duration) {
 		if now == c.stallAt {
 			freeAt = now + c.stall
 		}
-		if now == 8*time.Second {
+		if now >= c.extraAt {
 			extra = c.extra
 		}
+		idle := freeAt < now+timing.Spacing/4
 		for i := range limits[:min(int(now/time.Second)+1, doors)] { // the others come late
 			l := &limits[i]
 			l.Offer(now, offered/100)
@@ -59,7 +61,7 @@ func (c cell) run(offered, doors int) (answered []int, longest time.Duration) {
 				n := min(waiting[i], room, 512)
 				l.Enter(n)
 				room, waiting[i], freeAt = room-n, waiting[i]-n, max(freeAt, now)+time.Duration(n)*time.Second/time.Duration(c.rate)
-				flights = append(flights, flight{Sample{Weight: n, Company: l.Held(), Trips: c.trips}, i, now, freeAt + c.trips + extra})
+				flights = append(flights, flight{Sample{Weight: n, Company: l.Held(), Trips: c.trips, Idle: idle}, i, now, freeAt + c.trips + extra})
 			}
 			if levels[i] = Calm; waiting[i] > 0 {
 				levels[i] = Shedding
@@ -82,13 +84,15 @@ func TestEachDoorGetsItsShareInTime(t *testing.T) {
 	}{
 		{"the peak", cell{rate: 200000, trips: 70 * ms}, 4300, 7, 4290, 90 * ms},
 		{"a stall", cell{rate: 200000, trips: 20 * ms, stallAt: 9500 * ms, stall: 300 * ms}, 4300, 7, 4290, 40 * ms},
-		{"a busy host", cell{rate: 200000, trips: 40 * ms, extra: 140 * ms}, 4300, 7, 4200, 200 * ms},
+		{"a busy host", cell{rate: 200000, trips: 40 * ms, extra: 140 * ms, extraAt: 8 * time.Second}, 4300, 7, 4200, 200 * ms},
 		{"one near flood", cell{rate: 200000, trips: 2 * ms}, 600000, 1, 190000, 130 * ms},
 		{"seven far floods", cell{rate: 200000, trips: 70 * ms}, 90000, 7, 22000, 200 * ms},
 		{"seven far floods that vote", cell{rate: 200000, trips: 140 * ms}, 90000, 7, 22000, 200 * ms},
 		{"seven near floods", cell{rate: 200000, trips: 2 * ms}, 90000, 7, 18000, 130 * ms},
 		{"slow parties", cell{rate: 3000, trips: 70 * ms}, 4300, 7, 300, 250 * ms},
-		{"a delay that no queue causes", cell{rate: 200000, trips: 20 * ms, extra: 300 * ms}, 20000, 3, 19000, 350 * ms},
+		{"a delay that no queue causes", cell{rate: 200000, trips: 20 * ms, extra: 300 * ms, extraAt: 8 * time.Second}, 20000, 3, 19000, 350 * ms},
+		{"that delay from the start", cell{rate: 200000, trips: 20 * ms, extra: 300 * ms}, 20000, 3, 19000, 350 * ms},
+		{"a shorter one from the start", cell{rate: 200000, trips: 20 * ms, extra: 100 * ms}, 20000, 3, 19000, 150 * ms},
 	} {
 		for _, paced := range []bool{false, true} {
 			c.cell.paced = paced
