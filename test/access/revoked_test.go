@@ -1,7 +1,10 @@
 package access
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -41,4 +44,16 @@ func TestShowGivesTheLabelsOfDisabledKeys(t *testing.T) {
 	out, err := c.operator(1, "show", "--labels")
 	c.says(true, fmt.Sprintf("disabled     %v %q group=%q\n", key.ID, key.Label, key.Group))(out, err)
 	c.says(true, "is no stored key")(out, err)
+}
+
+func TestARevocationThatWasSignedAndNotInstalledCanBeRepeated(t *testing.T) {
+	c, dir := start(t, dev.Plan{}), t.TempDir()
+	c.guest("*")
+	before, err := os.ReadFile(c.PolicyPath(1))
+	c.Must(errors.Join(err, os.WriteFile(filepath.Join(dir, "policy.toml"), before, 0o600)))
+	c.says(true, "")(c.operator(1, "revoke-client", "guest"))
+	c.says(false, "installed version")(c.operator(1, "revoke-client", "guest", "--install", dir))
+	if out, err := c.operator(1, "revoke-client", "guest", "--install", dir); err == nil || strings.Contains(out, "installed") {
+		t.Errorf("with nothing left to install, it says %v:\n%s", err, out)
+	}
 }

@@ -53,14 +53,21 @@ func asOperator(cmd *cobra.Command, run func(m *manifest.Manifest, admin *secret
 			}
 		}
 		err = run(m, admin, *path, args)
+		refused, _ := errors.AsType[*refusedEdit](err)
 		for _, dir := range *dirs {
-			if err == nil {
-				err = installPolicy(cmd, m, *path, dir, installed[dir])
+			if err == nil || refused != nil && installed[dir] != nil && installed[dir].Version() < refused.version {
+				err = errors.Join(err, installPolicy(cmd, m, *path, dir, installed[dir]))
 			}
 		}
 		return err
 	}
 	return cmd
+}
+
+// refusedEdit is why a sound policy could not be changed. An earlier run may have made that change, and failed to install it.
+type refusedEdit struct {
+	error
+	version uint64
 }
 
 // installPolicy copies the policy at path to a party's directory, over an installed one that may be nil.
@@ -91,7 +98,7 @@ func amending(cmd *cobra.Command, edit func(rules *policy.Rules, current *policy
 		}
 		rules := current.Rules()
 		if err := edit(&rules, current, args); err != nil {
-			return err
+			return &refusedEdit{err, current.Version()}
 		}
 		next, err := policy.Sign(m, admin, current.Version()+1, rules)
 		if err != nil {
