@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
+	"keelway.example/oncesig/internal/trust/mark"
 )
 
 const secondToken, othersToken = "the-second-token", "the-token-of-another-client"
@@ -156,4 +157,29 @@ func TestATokenWhoseFileCannotBeReadGetsRetry(t *testing.T) {
 	r.wantRefusal(r.sign(r.id("x"), nil), 503, service.Retry, "")
 	r.Server.SetBearers([]apiserver.Bearer{{Token: apitest.Token, Client: r.cluster.Client}})
 	r.wantSignature(r.sign(r.id("x"), nil), nil)
+}
+
+type noMarks struct{ service.Poller }
+
+func (noMarks) Relay(context.Context, mark.Store, []mark.Signed) ([]mark.Tagged, error) {
+	return nil, nil
+}
+
+func TestARequestPaysForItsJobStoresPollsAndNoMore(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r := rigOf(t, cluster, func(cfg *apiserver.Config) { cfg.Poller = noMarks{} })
+		r.limit(10, "")
+		poll := func() int { return r.do("POST", "/v1/may-sign", `{"store":"`+strings.Repeat("A", 43)+`="}`).status }
+		for job := range 50 {
+			if got := []int{r.do("POST", "/v1/sign", r.hi("")).status, poll(), poll(), poll(), poll()}; slices.Max(got) != 200 {
+				t.Fatalf("job %d got %v", job, got)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		for polls := 0; poll() == 200; polls++ {
+			if polls > 100 {
+				t.Fatal("polls alone have no limit")
+			}
+		}
+	})
 }

@@ -16,6 +16,9 @@ import (
 // savedUp is how much of its rate a client that has been quiet may use at once.
 const savedUp = time.Second
 
+// pollsEarned is how many polls of a client's own job store each request pays for. A job takes up to that many.
+const pollsEarned = 4
+
 // meter counts what one of a gateway's clients asks for, with all its tokens, and holds it to its rate limit.
 type meter struct {
 	limit                         atomic.Int64 // requests a second, or zero for none
@@ -23,6 +26,7 @@ type meter struct {
 
 	mu      sync.Mutex
 	paidOff time.Time // when the limit will have covered all that was taken
+	polls   int       // that are paid for
 }
 
 // take reports whether the client is within its limit, and if so charges it. A batch is taken whole,
@@ -39,6 +43,7 @@ func (m *meter) take(requests int, now time.Time) bool {
 		return false
 	}
 	m.paidOff = now.Add(owed + time.Duration(requests)*time.Second/time.Duration(limit))
+	m.polls = min(m.polls+pollsEarned*requests, pollsEarned*int(limit))
 	return true
 }
 
@@ -86,6 +91,19 @@ func (c *Caller) Charge(requests int) *refusal.Refusal {
 		return refusal.New(service.Retry, why).WithHTTP(http.StatusTooManyRequests)
 	}
 	return nil
+}
+
+// TakePoll reports whether a poll is paid for, and so needs no charge.
+func (c *Caller) TakePoll() bool {
+	m := c.meter
+	if m == nil || m.limit.Load() == 0 {
+		return true
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	paid := m.polls > 0
+	m.polls = max(m.polls-1, 0)
+	return paid
 }
 
 // GotSignature counts an answer that has one.

@@ -25,14 +25,21 @@ func requestsIn(r keyRequest) int {
 	return 1
 }
 
-// askKeys charges a caller for its call about keys, and makes it. An earlier epoch does not know what its successor
-// has disabled. So it shows a key only for a freeze, or for a token whose requests it still signs.
+// askKeys charges a caller for its call about keys, and makes it.
 func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Request, tags []byte,
 	call func(context.Context, Request, service.Approval) (Reply, error),
 ) (none Reply, _ error) {
 	if no := admission.PassOf(ctx).Charge(requestsIn(r)); no != nil {
 		return none, no
 	}
+	return askFree(ctx, a, r, tags, call)
+}
+
+// askFree is askKeys without the charge. An earlier epoch does not know what its successor has disabled.
+// So it shows a key only for a freeze, or for a token whose requests it still signs.
+func askFree[Request keyRequest, Reply any](ctx context.Context, a *API, r Request, tags []byte,
+	call func(context.Context, Request, service.Approval) (Reply, error),
+) (Reply, error) {
 	switch any(r).(type) {
 	case service.GetKey, service.FindKey, service.FindKeys, service.VouchKeys: // a page or a ceremony takes as long as its size demands
 		var cancel context.CancelFunc

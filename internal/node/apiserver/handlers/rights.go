@@ -24,7 +24,11 @@ func (a *API) MaySign(ctx context.Context, r *pb.MaySignRequest) (*pb.MaySignRes
 	if no := p.Work(len(r.Keys) * itemCost); no != nil {
 		return nil, no
 	}
-	found, err := askKeys(ctx, a, question, r.Tags, func(ctx context.Context, q service.FindKeys, newest service.Approval) ([]service.Finding, error) {
+	ask := askKeys[service.FindKeys, []service.Finding]
+	if len(r.Keys) == 0 && len(r.Store) > 0 && p.TakePoll() {
+		ask = askFree
+	}
+	found, err := ask(ctx, a, question, r.Tags, func(ctx context.Context, q service.FindKeys, newest service.Approval) ([]service.Finding, error) {
 		if epoch := a.stillSigning(); epoch != nil {
 			earlier := newest
 			earlier.Epoch = epoch.FirstCell
