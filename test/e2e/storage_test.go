@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -175,6 +176,22 @@ func TestAFullStoreRefusesWorkAndKeepsEverySignature(t *testing.T) {
 	}
 	c.Start(c.Parties[:4]...)
 	c.signs(c.Keys[0])
+}
+
+// The parties keep some room for smaller clients, and so stay ready.
+func TestAGatewayWhoseOnlyClientHasNoRoomIsNotReady(t *testing.T) {
+	c := startWithQuotas(t, 0, 256<<10)
+	c.Await(func() error {
+		var calls sync.WaitGroup
+		for range 128 {
+			calls.Go(func() { c.post(c.Coordinators[0], "", "hello") })
+		}
+		calls.Wait()
+		if code, body := c.fetch("GET", c.Coordinators[0].URL()+"/readyz"); code == http.StatusOK || !strings.Contains(body, "no room for this gateway's clients") {
+			return fmt.Errorf("/readyz gives %d, %s", code, body)
+		}
+		return nil
+	})
 }
 
 func TestAnExportAnswersItsAlarm(t *testing.T) {

@@ -202,6 +202,12 @@ func (r *Router) Unready() string {
 	return ""
 }
 
+// NoRoomFor reports whether the cell that gets new IDs, which is one with room if any has it, refuses a client for want of that.
+func (r *Router) NoRoomFor(client ident.Client) bool {
+	c := r.view.Load().serving()
+	return c != nil && c.machine.NoRoomFor(client)
+}
+
 // Status implements service.Signer.
 func (r *Router) Status(ctx context.Context) (*status.Cluster, error) {
 	v := r.view.Load()

@@ -110,6 +110,9 @@ func (s *Server) CheckClient(ctx context.Context, client *secret.Client) error {
 // SetRevoked says whether the parties refuse every client that has a token, or have yet to accept one.
 func (s *Server) SetRevoked(revoked bool) { s.api.SetRevoked(revoked) }
 
+// SetRoomless says whether the parties lack room for every client that has a token.
+func (s *Server) SetRoomless(roomless bool) { s.api.Roomless.Store(roomless) }
+
 // JobsFailing says why every job would fail here, or nothing.
 func (s *Server) JobsFailing(ctx context.Context) string { return s.api.JobsFailing(ctx) }
 

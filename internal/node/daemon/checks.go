@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/router"
 	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/node/apiserver"
@@ -63,10 +64,10 @@ func isDenied(err error) bool {
 
 // watchStanding tells the server whether the parties refuse all of its clients, until ctx ends. The server
 // takes that to be so until they have answered, or a restart would make a revoked gateway pass for a sound one.
-func (gs *gateways) watchStanding(ctx context.Context, server *apiserver.Server, ready func() bool) {
+func (gs *gateways) watchStanding(ctx context.Context, server *apiserver.Server, parties *router.Epochs) {
 	var served ident.Client
 	for range loop.Beats(ctx, firstStandingPeriod) {
-		wasReady := ready()
+		wasReady := parties.Ready()
 		heard := gs.askStanding(ctx, server, &served)
 		if heard || wasReady {
 			gs.asked.Store(true)
@@ -77,6 +78,8 @@ func (gs *gateways) watchStanding(ctx context.Context, server *apiserver.Server,
 	}
 	for range loop.Beats(ctx, standingPeriod) {
 		gs.askStanding(ctx, server, &served)
+		clients := slices.Collect(maps.Keys(*gs.clients.Load()))
+		server.SetRoomless(len(clients) > 0 && len(slices.DeleteFunc(clients, parties.NoRoomFor)) == 0)
 	}
 }
 

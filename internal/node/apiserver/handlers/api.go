@@ -45,17 +45,19 @@ const (
 // caller's pass in its context.
 type API struct {
 	pb.UnimplementedSignerServer
-	origin     ident.ClusterID // the first epoch's, to which credentials are bound
-	binding    frost.Binding   // the first epoch's, whose curve all have
-	manifest   atomic.Pointer[published]
-	signer     service.Signer
-	keys       service.Keys
-	poller     service.Poller
-	relays     *semaphore.Weighted
-	freezer    service.Freezer
-	jobStore   jobs.Store
-	jobRoom    jobRoom
-	revoked    atomic.Bool
+	origin   ident.ClusterID // the first epoch's, to which credentials are bound
+	binding  frost.Binding   // the first epoch's, whose curve all have
+	manifest atomic.Pointer[published]
+	signer   service.Signer
+	keys     service.Keys
+	poller   service.Poller
+	relays   *semaphore.Weighted
+	freezer  service.Freezer
+	jobStore jobs.Store
+	jobRoom  jobRoom
+	revoked  atomic.Bool
+	// Roomless says that the parties lack room for every client that has a token.
+	Roomless   atomic.Bool
 	gateways   sync.Map                 // of gatewayKey to *jobs.Gateway
 	checked    atomic.Pointer[onBehalf] // the last client of CheckClient, whose keys take seven agreements to make
 	closing    context.Context          // ends when the server begins to stop
@@ -137,6 +139,8 @@ func (a *API) Unready() string {
 		return "this coordinator is too slow, though its parties are not; use another"
 	case a.revoked.Load():
 		return unlisted
+	case a.Roomless.Load():
+		return "the parties have no room for this gateway's clients (docs/runbook.md#storage_full)"
 	}
 	return ""
 }
