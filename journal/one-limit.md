@@ -13,7 +13,7 @@ One limit counts each call from the door to its answer. Each answer moves it tow
 | Load | Aim |
 |---|---|
 | What has lately been served without a wait at the door | 200 ms, or the nearest lane's trips and 125 ms. Its delay is more likely a busy host's. |
-| Half as much again, while calls are refused: a flood | The trips and 80 ms, or the time for 800 calls if that is less, but at least 16 ms |
+| Half as much again, while calls are refused and [a queue stands](bugs/rise-in-load-is-refused-for-good.md): a flood | The trips and 80 ms, or the time for 800 calls if that is less, but at least 16 ms |
 
 It rests after an idle second, or five calm ones, and a failover triples it. A call that met another ballot, or was refused for its own sake, teaches nothing. While calls meet a queue, batches wait to weigh 64, and only a member that has stopped beating is hedged. While calls are refused, the door keeps the newest, and repeats get one turn in eight.
 

@@ -20,7 +20,7 @@ const (
 	floodFrom, floodAt, forgetting = 1.15, 1.5, 0.01
 	// A flood keeps at most mostQueued in the queue, as in FAST TCP. All meet the same one, so whoever gets most gives way first.
 	mostQueued = 800
-	// A flood that is left so little company for a second, and still waits for idle servers, has met a floor.
+	// A load that is left so little company for a second, while its servers are idle, is no flood and has met a floor.
 	starved = 5 * Least
 	// A door that is offered more than modestRate is the less lenient.
 	modestRate = 7500
@@ -49,7 +49,9 @@ type Limit struct {
 	queued    bool
 	lateSince time.Duration // for every call, or zero
 	fullest   Sample        // of those calls
-	fedAt     time.Duration // when a call last had more company than starved, a short wait, or servers that were not idle
+	fedAt     time.Duration // when the door last was not shedding, or a call had more company than starved, or servers that were not idle
+	// These are when the door was last calm, when a call last met less than a flood's queue, and when one met next to none.
+	calmAt, shortAt, drainedAt time.Duration
 
 	// These are times until which it is not idle, is pressed, and knows better than to rest.
 	busyUntil, pressedUntil, knownUntil time.Duration
@@ -139,10 +141,10 @@ func (l *Limit) Observe(now time.Duration, s Sample, door Level) {
 		l.floor = 0
 	}
 	l.wait += time.Duration(float64(s.wait()-l.wait) * part)
-	if s.Company > starved || s.wait() <= timing.ShortQueue || !s.Idle {
+	if s.Company > starved || !s.Idle || door != Shedding {
 		l.fedAt = now
-	} else if l.floor == 0 && door == Shedding && now-l.fedAt >= idleAfter {
-		l.floor, l.size = s.wait(), max(l.size, float64(l.resting))
+	} else if now-l.fedAt >= idleAfter {
+		l.fedAt, l.floor, l.usual, l.size = now, s.wait(), l.offered.PerSecond(now), max(l.size, float64(l.resting))
 	}
 	queue := l.wait-l.floor > queueFrom
 	l.queued = queue || l.queued && l.wait-l.floor > queueFrom/2
@@ -150,7 +152,7 @@ func (l *Limit) Observe(now time.Duration, s Sample, door Level) {
 	l.answered.Add(now, float64(s.Weight))
 	flood, offered, rate := 0.0, l.offered.PerSecond(now), l.answered.PerSecond(now)
 	switch {
-	case door == Calm, l.floor > timing.ShortQueue && s.wait()-l.floor < timing.Spacing: // or the door would shed for good
+	case l.fits(now, s, door, rate):
 		l.usual = max(l.usual*(1-forgetting*part), rate)
 	case door == Shedding:
 		flood = min(max(offered/max(l.usual, 1)-floodFrom, 0)/(floodAt-floodFrom), 1)
@@ -181,6 +183,21 @@ func (l *Limit) Observe(now time.Duration, s Sample, door Level) {
 	if late || queue || int(shown) > l.resting {
 		l.knownUntil = now + timing.Calm
 	}
+}
+
+// fits reports whether the load is one that can be served: the door is calm, or no queue stands behind it. Its waits are then
+// a stall's or a loss's. If they made it a flood, the door would shed for good, and never learn that it is usual.
+func (l *Limit) fits(now time.Duration, s Sample, door Level, rate float64) bool {
+	if door == Calm {
+		l.calmAt = now
+		return true
+	}
+	if queue := s.aim(rate, 0) - s.Trips; s.wait() < queue {
+		if l.shortAt = now; 3*s.wait() < queue && now-l.calmAt > timing.Burst { // a flood's first calls meet none
+			l.drainedAt = now
+		}
+	}
+	return l.drainedAt > 0 && now-l.drainedAt < 2*idleAfter && now-l.shortAt < timing.Promise
 }
 
 // Refused learns that those who serve the calls have had no room for some.

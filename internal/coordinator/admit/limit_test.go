@@ -14,7 +14,7 @@ const resting = 1755
 type cell struct {
 	rate           int // of calls a second
 	trips, extra   time.Duration
-	extraAt        time.Duration
+	extraAt, lull  time.Duration // the delay is gone for a lull in every 200 ms
 	stallAt, stall time.Duration
 	paced          bool // doors send no more than a lump at once while calls wait
 }
@@ -45,7 +45,7 @@ func (c cell) run(offered, doors int) (answered []int, longest time.Duration) {
 		if now == c.stallAt {
 			freeAt = now + c.stall
 		}
-		if now >= c.extraAt {
+		if extra = 0; now >= c.extraAt && now%(200*ms) >= c.lull {
 			extra = c.extra
 		}
 		idle := freeAt < now+timing.Spacing/4
@@ -93,6 +93,7 @@ func TestEachDoorGetsItsShareInTime(t *testing.T) {
 		{"a delay that no queue causes", cell{rate: 200000, trips: 20 * ms, extra: 300 * ms, extraAt: 8 * time.Second}, 20000, 3, 19000, 350 * ms},
 		{"that delay from the start", cell{rate: 200000, trips: 20 * ms, extra: 300 * ms}, 20000, 3, 19000, 350 * ms},
 		{"a shorter one from the start", cell{rate: 200000, trips: 20 * ms, extra: 100 * ms}, 20000, 3, 19000, 150 * ms},
+		{"stalls", cell{rate: 200000, trips: 2 * ms, extra: 170 * ms, lull: 160 * ms}, 20000, 3, 19000, 200 * ms},
 	} {
 		for _, paced := range []bool{false, true} {
 			c.cell.paced = paced
