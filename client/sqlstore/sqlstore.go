@@ -95,11 +95,11 @@ WHERE NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + `) ON CONFLICT DO 
 )
 
 // A message of several statements takes no parameters, so its values are written in hex.
-// Text is then decoded as a parameter would be.
+// Text is then decoded as a parameter would be. It must yield to the column's collation, or an index would not serve.
 func bytesLiteral(b []byte) string { return fmt.Sprintf("decode('%x', 'hex')", b) }
 
 func textLiteral[T ~string](text T) string {
-	return "convert_from(" + bytesLiteral([]byte(text)) + ", pg_client_encoding())"
+	return "(SELECT convert_from(" + bytesLiteral([]byte(text)) + `, pg_client_encoding()) COLLATE "default")`
 }
 
 var read = `SELECT digest, request_id, signature, ` + durable.Settings("oncesig_jobs") + `, ` + guarded + ` FROM oncesig_jobs WHERE job = $1`
@@ -122,6 +122,14 @@ func New(db *sql.DB) *Store { return &Store{db} }
 // Swap implements client.JobStore. It brings the table of an earlier release up to date, if it may.
 // A store that wraps this one must pass its context on, since that leads to the parties.
 func (s *Store) Swap(ctx context.Context, job string, was client.RequestID, next client.JobState) (client.JobState, error) {
+	parties := durable.PartiesOf(ctx)
+	if parties != nil && was == "" {
+		leave, err := s.writerFor(parties).admit(ctx)
+		if err != nil {
+			return client.JobState{}, err
+		}
+		defer leave()
+	}
 	state, err := s.swap(ctx, job, was, next)
 	if errors.Is(err, errUnguarded) || sqlState(err) == undefinedColumn {
 		if err := s.exec(ctx, durable.Begin+Schema+"; COMMIT"); err != nil {
@@ -129,7 +137,7 @@ func (s *Store) Swap(ctx context.Context, job string, was client.RequestID, next
 		}
 		state, err = s.swap(ctx, job, was, next)
 	}
-	if parties := durable.PartiesOf(ctx); err == nil && parties != nil {
+	if err == nil && parties != nil {
 		if err = s.writerFor(parties).settle(ctx, row{job, state}); err != nil {
 			state = client.JobState{}
 		}

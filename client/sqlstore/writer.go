@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"database/sql"
@@ -8,9 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/gather"
@@ -63,6 +67,9 @@ var errUnheard = errors.New("the parties did not answer")
 // idleAfter is how long a writer goes by the parties' last word. It is too short for a restore, and long enough for a busy writer never to ask twice.
 const idleAfter = 250 * time.Millisecond
 
+// jobsPerConn may begin at once for each connection of the program's pool. A round waits for that pool too, among them all.
+const jobsPerConn = 16
+
 // clockLife is how long a writer tells the server's time by its own clock.
 const clockLife = time.Minute
 
@@ -77,6 +84,7 @@ type writer struct {
 	*Store
 	parties *durable.Parties
 	rounds  gather.Queue[row, struct{}]
+	room    *semaphore.Weighted // for jobs to begin
 
 	// The rest belongs to the round.
 	born   bool
@@ -92,11 +100,25 @@ type writer struct {
 func (s *Store) writerFor(parties *durable.Parties) *writer {
 	w, found := parties.Writers.Load(s.db)
 	if !found {
-		made := &writer{Store: s, parties: parties}
+		conns := cmp.Or(s.db.Stats().MaxOpenConnections, math.MaxInt32)
+		made := &writer{Store: s, parties: parties, room: semaphore.NewWeighted(jobsPerConn * int64(conns))}
 		made.rounds = gather.Queue[row, struct{}]{Serve: made.serve, Rounds: 1, Batch: 1024, Backlog: 1 << 20, Stall: 2 * roundLimit}
 		w, _ = parties.Writers.LoadOrStore(s.db, made)
 	}
 	return w.(*writer)
+}
+
+// admit waits for room to begin a job, but only while that leaves it the time to end.
+func (w *writer) admit(ctx context.Context) (leave func(), _ error) {
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	if err := w.room.Acquire(ctx, 1); err != nil {
+		return nil, errors.Join(&client.Refusal{Code: client.ErrRetry, Message: "more jobs are waiting than the database's connections can take in time"}, err)
+	}
+	return func() { w.room.Release(1) }, nil
 }
 
 // settle returns nil once no copy of the table that lacks the state can sign or end the job.

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/client/sqlstore"
@@ -153,6 +156,59 @@ func TestOnlyOneOfASQLStoreAndItsDumpEndsAJob(t *testing.T) {
 				t.Errorf("with the schema first (%t) and the dump first (%t), both copies ended the job", schemaFirst, movedFirst)
 			}
 		}
+	}
+}
+
+func TestABacklogBeginsOnlyAsManyJobsAsThePoolCanEnd(t *testing.T) {
+	t.Parallel()
+	const backlog, atOnce = 200, 32
+	d, heard := startPostgres(t), make(chan struct{})
+	db := d.open("postgres", postgresPort)
+	db.SetMaxOpenConns(2)
+	parties := &durable.Parties{Show: func(context.Context, mark.Store, *mark.Signed) (mark.Heard, error) { <-heard; return nil, nil }}
+	var jobs errgroup.Group
+	for n := range backlog {
+		jobs.Go(func() error {
+			_, err := sqlstore.New(db).Swap(parties.Into(t.Context()), fmt.Sprint("job-", n), "", client.JobState{RequestID: "first"})
+			return err
+		})
+	}
+	begun := "(SELECT count(*) FROM oncesig_jobs WHERE job LIKE 'job-%')"
+	d.await(d.admin(), fmt.Sprint(begun, " >= ", atOnce))
+	time.Sleep(300 * time.Millisecond) // for any more to begin
+	var got int
+	if d.must(d.admin().QueryRow("SELECT " + begun).Scan(&got)); got != atOnce {
+		t.Errorf("%d jobs have begun before any is witnessed", got)
+	}
+	close(heard)
+	d.must(jobs.Wait())
+}
+
+func TestNoReleasesTableIsReadWholeForAJob(t *testing.T) {
+	t.Parallel()
+	for _, collation := range []string{"default", "C"} {
+		t.Run(collation, func(t *testing.T) { startPostgres(t).mustUseIndex(collation) })
+	}
+}
+
+func (d *database) mustUseIndex(collation string) {
+	d.execute(`CREATE DATABASE early TEMPLATE template0 LOCALE "C.UTF-8" ENCODING 'UTF8'`)
+	db, err := sql.Open("pgx", fmt.Sprintf("user=test dbname=early sslmode=disable host=%s port=%d", d.dir, postgresPort))
+	d.must(err)
+	defer db.Close()
+	db.SetMaxOpenConns(1)
+	_, err = db.Exec(`CREATE TABLE oncesig_jobs (job text COLLATE "` + collation + `" PRIMARY KEY, digest bytea NOT NULL, request_id text NOT NULL, signature bytea NOT NULL);
+		INSERT INTO oncesig_jobs SELECT 'job-' || n, '', '', '' FROM generate_series(1, 20000) AS n;` + sqlstore.Schema + "; ANALYZE")
+	d.must(err)
+	read := func() (rows int) {
+		_, err := db.Exec("SELECT pg_stat_force_next_flush()")
+		d.must(errors.Join(err, db.QueryRow("SELECT sum(seq_tup_read) FROM pg_stat_user_tables").Scan(&rows)))
+		return rows
+	}
+	before := read()
+	d.must(d.swapWith(db, func(*mark.Signed) mark.Heard { return nil }))
+	if rows := read() - before; rows > 0 {
+		d.Errorf("scans read %d rows", rows)
 	}
 }
 
