@@ -157,6 +157,7 @@ awaits() {
 
 before_destroying() {
 	local slip before
+	as 1 'printf "%s\n" "$(printf %064d 0)" typo > destroyed.txt' # as an earlier succession leaves it
 	before=$(held_by 1)
 	for slip in '--destroy "$NEXT_ETC/party.secret"' '--destroy next/admin.key' '--destroy policy.toml' '--destroy typo' '--install "$ETC"' '--dir .'; do
 		! as 1 'oncesig succession finish --cluster "$NEXT" "$SHARE/epoch$NEW"-retired?.toml '"$slip" >"$top/output" 2>&1 &&

@@ -89,7 +89,7 @@ func (e *exam) fail(subject string, err error) {
 	case errors.Is(err, fs.ErrPermission):
 		fix = "give it to the node's user with chown, and run doctor as that user"
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
-		fix = "free some space, or lower journal_quota and results_quota"
+		fix = "free some space; a party can also lower journal_quota and results_quota"
 	case errors.Is(err, syscall.EROFS):
 		fix = "mount it for writing; a file system often turns read-only after disk errors"
 	}

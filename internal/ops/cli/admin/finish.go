@@ -17,7 +17,7 @@ import (
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
-// destroyedName lists the last run's --destroy files, so that a repeat can tell one that is gone from one that is mistyped.
+// destroyedName lists the successor's ID and the last run's --destroy files, so that a repeat can tell one that is gone from one that is mistyped.
 const destroyedName = "destroyed.txt"
 
 func newSuccessionFinishCmd() *cobra.Command {
@@ -59,7 +59,7 @@ It stops no process, and knows of no offline copy or snapshot. Those are left to
 			}
 		}
 		if len(*more) > 0 {
-			if err := disk.WriteFile(destroyedName, []byte(strings.Join(*more, "\n")+"\n")); err != nil {
+			if err := disk.WriteFile(destroyedName, fmt.Appendf(nil, "%x\n%s\n", m.Cluster().ID, strings.Join(*more, "\n"))); err != nil {
 				return fmt.Errorf("nothing is destroyed: %w", err)
 			}
 		}
@@ -92,9 +92,10 @@ func retiredSecrets(m *manifest.Manifest, dir string, more []string) (doomed []s
 			doomed = append(doomed, name)
 		}
 	}
-	listed, _ := os.ReadFile(destroyedName) // without it, every file must be there
+	text, _ := os.ReadFile(destroyedName) // without it, every file must be there
+	listed := strings.Split(string(text), "\n")
 	doomed = append(doomed, slices.DeleteFunc(slices.Clone(more), func(path string) bool {
-		return !exists(path) && slices.Contains(strings.Split(string(listed), "\n"), path)
+		return !exists(path) && listed[0] == fmt.Sprintf("%x", m.Cluster().ID) && slices.Contains(listed, path)
 	})...)
 	for _, path := range doomed {
 		if epoch, err := epochOf(m, path); err != nil || !m.Retires(epoch) {
