@@ -192,7 +192,9 @@ func (l *Limit) fits(now time.Duration, s Sample, door Level, rate float64) bool
 		l.calmAt = now
 		return true
 	}
-	if queue := s.aim(rate, 0) - s.Trips; s.wait() < queue {
+	if queue := s.aim(rate, 0) - s.Trips; s.Busy {
+		l.drainedAt = 0
+	} else if s.wait() < queue {
 		if l.shortAt = now; 3*s.wait() < queue && now-l.calmAt > timing.Burst { // a flood's first calls meet none
 			l.drainedAt = now
 		}
