@@ -205,8 +205,14 @@ func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
 	if refused := rush(); refused != 0 {
 		t.Errorf("%d calls of a sudden crowd were refused, though none had been late", refused)
 	}
-	// On a busy machine a try may time out, which is late indeed.
-	if got := post(first, "/refused"); got == "503 " && rush() != 0 {
+	await("three gateways refused one call", func() bool {
+		if post(first, "/refused") == "503 " {
+			return true
+		}
+		await("the brake was off", func() bool { return rush() == 0 }) // on a busy machine a try may time out, which is late indeed
+		return false
+	})
+	if rush() != 0 {
 		t.Error("three gateways' slow refusals of one call set the brake")
 	}
 	await("a call was answered late", func() bool { return post(first, "/late") == "200 " })

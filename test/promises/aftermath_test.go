@@ -172,7 +172,14 @@ var aftermathForgeries = map[string][]func(*fake){
 			f.forget(sdk, slices.Concat(hit(restored, 90, 200, 1), hit(killed, 100, 101, allNodes()...))...)
 		},
 		func(f *fake) { f.forget(sdk, hit(restored, 90, 200, 1, 2, 3)...) },
-		func(f *fake) { f.forget(sdk, hit(restored, 90, 200, 3, 4, 5, 6, 7)...) }, // two signers kept their disks
+		func(f *fake) { f.forget(sdk, hit(restored, 90, 200, 3, 4, 5, 6, 7)...) },    // two signers kept their disks
+		func(f *fake) { f.forget(sdk, hit(restored, 90, 200, 2, 3, 4, 5, 6, 7)...) }, // one did
+		func(f *fake) { // three did, and the coordinator crashed
+			f.forget(sdk, slices.Concat(hit(restored, 90, 200, 4, 5, 6, 7), hit(killed, 100, 101, coordinator(0)))...)
+		},
+		func(f *fake) { // all did, and crashed
+			f.forget(sdk, slices.Concat(hit(restored, 90, 200, 5, 6), hit(killed, 100, 101, 1, 2, 3, 4))...)
+		},
 		func(f *fake) { f.forget(coordinator(0), planned(hit(killed, 100, 101, allNodes()...))...) },
 		func(f *fake) { f.forget(coordinator(0), hit(killed, 100, 101, allCoordinators()...)...) },
 		func(f *fake) { f.forget(coordinator(0), hit(paused, 100, 104, allNodes()...)...) },

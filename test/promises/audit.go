@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // trail is the audit exports of one party. A heavy run has no time for them while it lasts, so it sets disks aside.
@@ -128,19 +129,25 @@ func readShares(path string) (shares []share) {
 		var line struct {
 			Export  *struct{ Party node }
 			Request *struct {
-				Share, Nonce, Key, Path string
-				Message                 string `json:"message_hash"`
-				ID                      string `json:"request_id"`
+				Share, Nonce, Key, Path, Signers string
+				Message                          string `json:"message_hash"`
+				ID                               string `json:"request_id"`
 			}
 		}
 		check(lines.Decode(&line))
 		if line.Export != nil {
 			party = line.Export.Party
 		} else if q := line.Request; q != nil && q.Share != "withheld" {
-			if q.Key == "" || q.Message == "" || q.Nonce == "" {
-				check(errors.New(path + " shows a share without its key, message or nonce"))
+			var signers set
+			for _, p := range allParties() {
+				if strings.ContainsRune(q.Signers, '0'+rune(p)) {
+					signers |= setOf(p)
+				}
 			}
-			shares = append(shares, share{party, digestOf(q.ID), digestOf(q.Key + q.Message + q.Path), digestOf(q.Nonce), q.Share == "released"})
+			if q.Key == "" || q.Message == "" || q.Nonce == "" || signers.size() != threshold {
+				check(errors.New(path + " shows a share without its key, message, nonce or signers"))
+			}
+			shares = append(shares, share{party, digestOf(q.ID), digestOf(q.Key + q.Message + q.Path), digestOf(q.Nonce), q.Share == "released", signers})
 		}
 	}
 	return shares

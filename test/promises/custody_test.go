@@ -47,6 +47,7 @@ func (f *fake) addCustody() {
 	f.sign(f.aged(time.Second))
 	f.sign(f.aged(time.Minute))
 	f.fresh(crowded + recovery).refuse(retry).Text = "lower retention"
+	f.again(f.first(), crowded+recovery).give(f.first())
 	f.Alarms = append(f.Alarms, alarm{Kind: "room_low", Party: 1, Raised: seconds(302, 303)})
 	f.sign(f.racing(quiet))
 	f.abandon().refuse(notFound)
@@ -69,6 +70,7 @@ var custodyForgeries = map[string][]func(*fake){
 	"room-ends-aloud": {
 		func(f *fake) { f.Faults[len(f.Faults)-1].Time.To = crowded + recovery },
 		func(f *fake) { f.Alarms[len(f.Alarms)-1].Raised = seconds(306, 307) },
+		func(f *fake) { f.again(f.first(), crowded+recovery).refuse(retry).Text = "lower retention" },
 	},
 	"results-kept": {
 		func(f *fake) { f.crowdOut("young", time.Second) },
@@ -97,6 +99,8 @@ var custodyForgeries = map[string][]func(*fake){
 			f.Alarms = append(f.Alarms, alarm{Kind: "short_retention", Party: 1, Raised: seconds(290, 291)})
 		},
 	},
+	"retries-250-ms":   {func(f *fake) { f.again(f.first(), crowded).refuse(retry) }},
+	"keys-found":       {func(f *fake) { f.add(call{Kind: findCall}, crowded).refuse(retry) }},
 	"races-250-ms":     {func(f *fake) { f.sign(f.racing(f.lose(killed, way{from: 1}))).Time.To += fast }},
 	"abandoned-250-ms": {func(f *fake) { f.abandon().refuse(retry) }},
 }

@@ -62,7 +62,7 @@
 //   - restart-denies-none: A coordinator that has just started denies no stored signature
 //   - moves-freely: No failure of coordinators leaves an SDK call in doubt
 //   - stamp-lasts, room-ends-aloud: Parties that are short of room close no stamp. They raise the alarm,
-//     and then refuse new IDs with the cause.
+//     and then refuse new IDs with the cause, but no signed one.
 //   - results-outlive, stamp-closes: Stamps close, and every returned signature is still given, unless
 //     docs/use/request-ids.md allows its loss
 //   - every-cell: Every cell finds every confirmed label, and signs with its key

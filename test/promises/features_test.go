@@ -128,7 +128,7 @@ var featureForgeries = map[string][]func(*fake){
 	},
 	"audit": {func(f *fake) {
 		c := f.revoked().refuse(denied)
-		c.Disputed, f.Shares = true, append(f.Shares, share{1, digestOf(c.ID), digest{}, digestOf("a nonce"), true})
+		c.Disputed, f.Shares = true, append(f.Shares, share{1, digestOf(c.ID), digest{}, digestOf("a nonce"), true, lane})
 	}},
 	"alarm-true": {func(f *fake) {
 		f.lose(unmended, way{from: 1})
@@ -195,7 +195,7 @@ func TestAFaultLogDecidesWhatIsOwed(t *testing.T) {
 
 func TestExportsOfTwoDisksShowAReusedNonce(t *testing.T) {
 	export := func(id, message, nonce string) string {
-		const text = `{"export":{"party":1}} {"request":{"share":"released","request_id":%q,"key":"k","message_hash":%q,"nonce":%q}}`
+		const text = `{"export":{"party":1}} {"request":{"share":"released","request_id":%q,"key":"k","signers":"{1,2,3,4}","message_hash":%q,"nonce":%q}}`
 		path := filepath.Join(t.TempDir(), "export")
 		check(os.WriteFile(path, fmt.Appendf(nil, text, id, message, nonce), 0o600))
 		return path

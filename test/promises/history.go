@@ -59,6 +59,7 @@ type history struct {
 	byID      map[string][]*call
 	signature map[string]*call // the first call that named its message and got a signature, by ID
 	signers   map[digest]set   // the parties whose exports show each ID
+	unshown   map[digest]set   // those whose own do not, though another's names them as its signers
 	discarded map[digest]bool
 	confirmed map[string]sighting
 	stalls    []span // when the checker itself did not run
@@ -84,6 +85,12 @@ func index(r *record) *history {
 	h.signers = map[digest]set{}
 	for _, s := range r.Shares {
 		h.signers[s.ID] |= setOf(s.Party)
+	}
+	h.unshown = map[digest]set{}
+	for _, s := range r.Shares {
+		if others := s.Signers &^ h.signers[s.ID]; others != 0 {
+			h.unshown[s.ID] |= others
+		}
 	}
 	slices.SortStableFunc(r.Calls, func(a, b *call) int { return cmp.Compare(a.Time.To, b.Time.To) })
 	h.eachCall(func(c *call) { c.owed = c.Fresh && h.owed(c.Via, span{c.Due, c.Time.To}) })
@@ -153,18 +160,23 @@ func (h *history) steady(n node, s span) bool {
 	return !slices.ContainsFunc(h.Faults, func(f fault) bool { return f.Node == n && f.isOutage() && f.Time.overlaps(s) })
 }
 
-// owed reports whether service was owed through a coordinator for all of s: it and four parties were steady,
-// and so was every link among them. The SDK is owed service if any coordinator is.
+// owed is owedAnswers for a new signature, which takes room too.
 func (h *history) owed(via node, s span) bool {
+	return !h.wasCrowded(span{s.From - recovery, s.To}) && h.owedAnswers(via, s)
+}
+
+// owedAnswers reports whether service was owed through a coordinator for all of s: it and four parties were steady,
+// and so was every link among them. The SDK is owed service if any coordinator is.
+func (h *history) owedAnswers(via node, s span) bool {
 	if via == sdk {
-		return !h.lostClones(s) && slices.ContainsFunc(coordinatorsOf(h.Coordinators), func(c node) bool { return h.owed(c, s) })
+		return !h.lostClones(s) && slices.ContainsFunc(coordinatorsOf(h.Coordinators), func(c node) bool { return h.owedAnswers(c, s) })
 	}
 	s.From -= recovery
 	var broken []set // nodes and links, none of which may lie within the five
 	for _, f := range h.Faults {
 		switch {
 		case !f.Time.overlaps(s):
-		case f.Kind == reshaped || f.Crowded:
+		case f.Kind == reshaped:
 			return false
 		case f.isOutage() || f.Kind == limping:
 			broken = append(broken, setOf(f.Node))

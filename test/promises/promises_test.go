@@ -22,6 +22,9 @@ const (
 	quiet  = 50 * time.Second
 )
 
+// lane is the signers of every signature.
+var lane = setOf(allParties()[:threshold]...)
+
 // fake builds the record of a run that kept every promise.
 type fake struct {
 	record
@@ -50,7 +53,7 @@ func (f *fake) again(c *call, at time.Duration) *call {
 func (f *fake) sign(c *call) *call {
 	c.Code, c.GotID, c.Signature = served, c.ID, ed25519.Sign(f.private, c.Message.bytes())
 	for _, p := range allParties()[:threshold] {
-		f.Shares = append(f.Shares, share{p, digestOf(c.ID), digest{}, digestOf(fmt.Sprint(p, c.ID)), true})
+		f.Shares = append(f.Shares, share{p, digestOf(c.ID), digest{}, digestOf(fmt.Sprint(p, c.ID)), true, lane})
 	}
 	return c
 }
@@ -158,10 +161,10 @@ var forgeries = map[string][]func(*fake){
 	"fresh-r":            {func(f *fake) { copy(f.sign(f.fresh(quiet)).Signature, f.first().Signature[:32]) }},
 	"nonce-once": {
 		func(f *fake) {
-			f.Shares = append(f.Shares, share{1, digestOf("stamp.other"), digest{}, f.Shares[0].Nonce, true})
+			f.Shares = append(f.Shares, share{1, digestOf("stamp.other"), digest{}, f.Shares[0].Nonce, true, lane})
 		},
 		func(f *fake) {
-			f.Shares = append(f.Shares, share{1, f.Shares[0].ID, digestOf("another message"), f.Shares[0].Nonce, true})
+			f.Shares = append(f.Shares, share{1, f.Shares[0].ID, digestOf("another message"), f.Shares[0].Nonce, true, lane})
 		},
 	},
 	"needs-four": {
@@ -385,14 +388,15 @@ func TestEveryCheckIsDocumented(t *testing.T) {
 
 func TestOnlyTwoSignersThatWereKilledAtOnceMayLackAClaim(t *testing.T) {
 	for _, x := range []struct {
-		lacking, killed int
-		after           time.Duration
-		holds           bool
-	}{{2, 2, 0, true}, {2, 1, 0, false}, {3, 3, 0, false}, {1, 1, recovery, false}} {
+		lacking int
+		killed  []node
+		after   time.Duration
+		holds   bool
+	}{{2, []node{3, 4}, 0, true}, {2, []node{4}, 0, false}, {2, []node{4, 5}, 0, false}, {3, []node{2, 3, 4}, 0, false}, {1, []node{4}, recovery, false}} {
 		f := newFake()
 		c := f.sign(f.fresh(quiet))
-		for _, s := range f.Shares[len(f.Shares)-x.killed:] {
-			f.Faults = append(f.Faults, fault{Kind: killed, Node: s.Party, Time: span{c.Time.To + x.after, never}})
+		for _, p := range x.killed {
+			f.Faults = append(f.Faults, fault{Kind: killed, Node: p, Time: span{c.Time.To + x.after, never}})
 		}
 		f.Shares = f.Shares[:len(f.Shares)-x.lacking]
 		if broken := report(io.Discard, &f.record, true, 5); slices.Contains(broken, "audit") == x.holds {

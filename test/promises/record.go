@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	recordVersion = 6
+	recordVersion = 7
 	parties       = 7
 	threshold     = 4
 	coordinators  = 3  // of a dev cluster
@@ -269,6 +269,7 @@ type share struct {
 	Subject  digest // the key, path and message
 	Nonce    digest
 	Released bool
+	Signers  set // of that attempt
 }
 
 // digest stands for a text of which a heavy run has tens of millions.

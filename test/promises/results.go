@@ -200,6 +200,7 @@ func (h *history) excusedLosses() (allowed, lost int) {
 }
 
 // mayBeLost follows the manual's list of the ways to lose a signature that was returned. No stop, kill, pause or cut is among them.
+// Two of its signers must have lost their disks, and all four if no fault met the others as it was made.
 func (h *history) mayBeLost(s *call, by time.Duration) bool {
 	if h.discarded[digestOf(s.ID)] {
 		return true
@@ -218,8 +219,11 @@ func (h *history) mayBeLost(s *call, by time.Duration) bool {
 		}
 	}
 	// Two parties have synced it when it is returned, and the other signers a moment later.
-	signers := setOf(allParties()...)
-	return (putBack&signers).size() >= copies && ((putBack|missed)&signers).size() >= threshold && h.keepers(s, by).size() < copies
+	signers := h.signers[digestOf(s.ID)] | h.unshown[digestOf(s.ID)]
+	if h.Remote {
+		signers = setOf(allParties()...)
+	}
+	return (putBack&signers).size() >= copies && ((putBack|missed)&setOf(allParties()...)).size() >= threshold && h.keepers(s, by) == 0
 }
 
 // restartsDenyNothing is "results-kept" for the moments after a coordinator has started, when it has not yet met every party.

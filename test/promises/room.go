@@ -59,6 +59,10 @@ func (j *job) renamed(c call, via node) call {
 	return c
 }
 
+func (c *call) refusedForRoom() bool {
+	return c.Code == retry && strings.Contains(c.Text, "lower retention")
+}
+
 func (h *history) wasCrowded(s span) bool {
 	return slices.ContainsFunc(h.Faults, func(f fault) bool { return f.Crowded && f.Time.overlaps(s) })
 }
@@ -73,14 +77,18 @@ func stampsLast(h *history, v *verdict) {
 }
 
 // roomEndsAloud demands that parties which are short of room raise the alarm, and only then refuse new IDs, with the cause.
+// A request that has its signature needs no room.
 func roomEndsAloud(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		if s := h.signedBefore(c); s != nil && c.subject() == s.subject() && h.wasCrowded(c.Time) && h.calm(c.Time) {
+			v.require(!c.refusedForRoom(), "%v, after %v", c, s)
+		}
+	}
 	for _, f := range h.Faults {
 		if !f.Crowded || f.Node != 1 { // all the parties share the fault
 			continue
 		}
-		i := slices.IndexFunc(h.Calls, func(c *call) bool {
-			return c.Code == retry && strings.Contains(c.Text, "lower retention") && f.Time.covers(c.Time)
-		})
+		i := slices.IndexFunc(h.Calls, func(c *call) bool { return c.refusedForRoom() && f.Time.covers(c.Time) })
 		v.require(i >= 0, "no refusal named the room from %v", rounded(f.Time.From))
 		v.require(i < 0 || slices.ContainsFunc(h.Alarms, func(a alarm) bool {
 			return a.Kind == "room_low" && a.Raised.overlaps(span{f.Time.From, h.Calls[i].Time.From})

@@ -181,7 +181,7 @@ func keysKept(h *history, v *verdict) {
 	}
 }
 
-// diedWithClaim counts the parties that were killed as an ID was signed, and whose exports lack it. Shares leave once two of the four have synced the claim.
+// diedWithClaim counts an ID's signers that were killed as it was signed, and whose exports lack it. Shares leave once two of the four have synced the claim.
 func (h *history) diedWithClaim(id string) int {
 	var died set
 	for _, f := range h.Faults {
@@ -189,7 +189,7 @@ func (h *history) diedWithClaim(id string) int {
 			died |= setOf(f.Node)
 		}
 	}
-	return (died &^ h.signers[digestOf(id)]).size()
+	return (died & h.unshown[digestOf(id)]).size()
 }
 
 func auditHolds(h *history, v *verdict) {

@@ -47,7 +47,11 @@ func (t traffic) has(h *history, c *call) bool {
 	if t == races {
 		return c.Racing && h.owed(c.Via, c.Time)
 	}
-	return c.repeat && c.Due == c.Time.From && (c.Via == sdk) == (t == sdkRetries) && h.owed(c.Via, span{c.Due, c.Time.To})
+	owed := h.owed
+	if h.signedBefore(c) != nil {
+		owed = h.owedAnswers
+	}
+	return c.repeat && c.Due == c.Time.From && (c.Via == sdk) == (t == sdkRetries) && owed(c.Via, c.Time)
 }
 
 // wait counts from the schedule. A race's job may first have waited for a stamp from another coordinator,
@@ -198,7 +202,7 @@ func rarelyUnknown(h *history, v *verdict) {
 func keysFound(h *history, v *verdict) {
 	owed, refused := 0, []*call{}
 	for _, c := range h.Calls {
-		if c.Kind == findCall && h.owed(c.Via, c.Time) {
+		if c.Kind == findCall && h.owedAnswers(c.Via, c.Time) {
 			if owed++; c.Code != served {
 				refused = append(refused, c)
 			}

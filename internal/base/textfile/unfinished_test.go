@@ -19,9 +19,17 @@ func again(t *testing.T, path string, under ...string) error {
 	return cmd.Run()
 }
 
-func TestAKilledWriterLeavesNoSecret(t *testing.T) {
+func TestAKilledWriterLeavesNoSecret(t *testing.T) { killWriter(t, textfile.CreateSecretWith, 0) }
+
+// As on a FAT stick.
+func TestAKilledWriterHidesNoSecretWhereFilesNeedNames(t *testing.T) {
+	killWriter(t, textfile.CreateNamedSecret, 1)
+}
+
+// killWriter demands that a writer which dies leaves so many files, and that the next clears up.
+func killWriter(t *testing.T, with func(string, func(io.Writer) error) error, files int) {
 	create := func(path string, then func()) error {
-		return textfile.CreateSecretWith(path, func(w io.Writer) error {
+		return with(path, func(w io.Writer) error {
 			defer then()
 			_, err := io.WriteString(w, "shares")
 			return err
@@ -33,10 +41,10 @@ func TestAKilledWriterLeavesNoSecret(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "shares [1]")
 	died := again(t, path)
-	if left, _ := os.ReadDir(dir); len(left) != 0 || died == nil {
+	if left, _ := os.ReadDir(dir); len(left) != files || died == nil || files > 0 && !strings.HasPrefix(left[0].Name(), "shares") {
 		t.Errorf("after %v, it left %v", died, left)
 	}
-	if err := os.WriteFile(path+".unfinished-1", nil, 0o600); err != nil { // as on a FAT stick
+	if err := os.WriteFile(path+".unfinished-1", nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	err := create(path, func() {})

@@ -6,12 +6,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
@@ -136,4 +138,23 @@ func TestAnIDOfAnUnlistedCellEndsOnlyOnceNoCoordinatorMayServeIt(t *testing.T) {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
+}
+
+func TestARemovedCellsIDsAreInDoubtAndThenUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, cells := linkedEpochs(withCells(t, 1), 1)
+		r := e.chain.Load().stamping
+		r.cfg.Refused = new(service.Tally)
+		cells[0].Station.(scripted).Advance(time.Second / 2)
+		answerAll(cells[0], func(m *wire.KeyQuery) wire.Message { return &wire.KeyAnswer{Ticket: m.Ticket} }) // about tallies
+		for _, want := range []service.Refusal{{Code: service.Retry, InDoubt: true}, {Code: service.OutcomeUnknown}} {
+			answered := make(answers, 1)
+			r.Submit([]*service.Call{{ID: ident.RequestID{Stamp: ident.Stamp{Cell: 1}, Name: "n"}, Caller: answered}})
+			answerAll(cells[0], func(m *wire.KeyQuery) wire.Message { return &wire.KeyAnswer{Ticket: m.Ticket} })
+			if got := (<-answered).Refusal; got.Code != want.Code || got.InDoubt != want.InDoubt {
+				t.Errorf("want %s, and got %v", want.Code, got)
+			}
+			time.Sleep(retirement)
+		}
+	})
 }

@@ -161,7 +161,11 @@ func (c *cell) gossip() {
 func (c *cell) call(n *node, m wire.FreezeCall) *wire.FreezeReply {
 	n.replies = nil
 	n.Receive(coordinator, &m)
+	until := n.host.Now() + claimWait + crowdWait
 	for c.run(); len(n.replies) == 0; c.run() {
+		if m.Step != wire.FreezeCertify || n.host.Now() >= until { // only a claim waits, for its peers
+			c.t.Fatalf("step %d has no reply in time", m.Step)
+		}
 		n.host.Advance(crowdWait)
 		n.Tick()
 	}

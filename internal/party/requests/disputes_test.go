@@ -39,6 +39,9 @@ func TestASeatKnowsWhetherItSignedOnceAnInvalidResultIsUndone(t *testing.T) {
 		if f := c.ask(wire.Prepare, disputing); f.Verdict != wire.Promised || f.Signed != test.signed || f.Voted {
 			t.Errorf("%s: the dispute got %+v", name, f)
 		}
+		if !c.vote(c.narrow(10, 1), frost.Signature{2}) || !c.vote(c.narrow(11, 1), valid) {
+			t.Errorf("%s: the seat votes no more", name)
+		}
 		c.publish(frost.Signature{2})
 		c.publish(valid)
 		c.expectResult(name+", after an invalid and a valid result, a recall", c.ask(wire.Recall), valid)

@@ -28,8 +28,8 @@ func (w *world) rollBackAll(after func()) {
 // answersTo counts the parties' answers to one request of each kind that could show a frozen or revoked key as live,
 // and their refusals that name the gate.
 func (w *world) answersTo(via *process) (answers, refusals int) {
-	count := func(asked bool, why string) {
-		gated := strings.Contains(why, "this coordinator has kept")
+	count := func(asked, bare bool, why string) {
+		gated := bare && strings.Contains(why, "this coordinator has kept")
 		answers, refusals = answers+btoi(asked && !gated), refusals+btoi(asked && gated)
 	}
 	const ticket = 1 << 40
@@ -43,10 +43,10 @@ func (w *world) answersTo(via *process) (answers, refusals int) {
 	}
 	w.settle()
 	for _, s := range *keys {
-		count(s.m.Ticket == ticket, s.m.Doubt)
+		count(s.m.Ticket == ticket, s.m.Verdict == wire.KeyLater && len(s.m.Keys) == 0, s.m.Doubt)
 	}
 	for _, s := range *states {
-		count(s.m.Ticket == ticket, s.m.Detail)
+		count(s.m.Ticket == ticket, s.m.Verdict == wire.FreezeLater && len(s.m.States) == 0, s.m.Detail)
 	}
 	return answers + len(*holdings), refusals
 }
