@@ -7,7 +7,7 @@ stayers=(1 2 3 4 5 6)
 joiners=(newcomer)
 heirs=("${stayers[@]}" newcomer)
 guests+=(newcomer)
-old=1 next_id= digest= list=
+old=1 next_id= digest= list= withstood=
 
 # succession_names WHO N prints the variables of the page's first step.
 succession_names() {
@@ -113,6 +113,7 @@ withstands() {
 	done
 	for file in "${files[@]}"; do cat "$top/genuine/${file##*/}" >"$file"; done
 	rm -r "$top/genuine"
+	withstood+=" $2"
 }
 
 held_by() {
@@ -241,6 +242,7 @@ rescuing() {
 # follow_page [abandon | rescuing]
 follow_page() {
 	local block
+	withstood=
 	before_succession
 	while IFS= read -r -d '' block; do
 		[[ ${1:-} != abandon || $block != *"succession run"* ]] || { abandon; return; }
@@ -250,6 +252,9 @@ follow_page() {
 		if [ "${1:-}" = rescuing ]; then rescuing "$block"; else run_block "$block"; fi
 		confirm "$block"
 	done < <(blocks sh docs/operate/moving-keys.md '## Succession')
+	for block in -draft.toml '-signed*.toml' -payments.keys '-retired?.toml'; do
+		[[ $withstood = *" $block"* ]] || fail "no block of the page was given a forged epoch$new$block"
+	done
 	after_each_succession
 }
 

@@ -163,7 +163,13 @@ func TestNeitherATokenNorASecretGetsMoreThanTheApprovedJobs(t *testing.T) {
 	th.Must(th.approver.Follow(th.manifest.Bytes()))
 	_, err = th.jobs.Sign(t.Context(), th.approvedJob(th.approver, held))
 	th.Must(err)
-	th.rob("after a succession", next.Parties)
+	robbed := th.rob("after a succession", next.Parties)
+	// While this bug is open, it shows that the thief's requests were sound but for their frauds.
+	var fault error
+	if _, err := th.secret.SignRequest(t.Context(), th.asGateway(robbed)); err == nil {
+		fault = errors.New("the gateway's secret signed a job's message again")
+	}
+	known.Bug(t, "stolen-secret-reuses-job-approval", fault)
 	if again, err := th.jobs.Sign(t.Context(), before); !bytes.Equal(again, signature) {
 		t.Errorf("the first job got another answer after the succession: %v", err)
 	}

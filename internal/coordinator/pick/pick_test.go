@@ -119,9 +119,9 @@ func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 				}
 			}
 		}
-		const batches = 700
+		const settling, batches = 200, 700
 		var got [8]int
-		for i := -batches; i < batches; i++ {
+		for i := -settling; i < batches; i++ {
 			at := now + time.Duration(i)*5*ms
 			if i == 0 {
 				clear(got[:]) // it has settled
