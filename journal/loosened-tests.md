@@ -81,3 +81,49 @@ A second reader found it as strict wherever a ticket has one claim. With two, a 
 
 One minute of `deck nodes` on three cores, with the new `missed`, broke `sdk-retries-250-ms` (3 of 520 missed) and `races-250-ms` (5 of 1,251). None of those calls ended in doubt, so the rule before counted them too.
 The SDK's three were repeats of cancelled IDs, which got `cancelled` after 0.6 to 1.1 s while parties were failing. Most likely they waited for [every seat](bugs/lying-signer-denies-signature.md). The races were not traced. The gate does not time its decks.
+
+## Since 0.8.0
+
+A model that wrote none of the changes read those to tests and planted breaks from 96c9640a to e1e0f713, and the lists of [earlier readers](runs/first-testers-of-0.9.0.md#replaced-tests-that-a-second-reader-called-weaker). Each tightened check then failed on a broken build, or on a forged record that the old one had passed.
+
+Two changed tests had passed over faults:
+
+| Test | Outcome |
+|---|---|
+| `TestEachDoorGetsItsShareInTime`, which replaced the window's | Its "delay that no queue causes" began after 8 s, and not at the start. In the old form the limit answered 102 calls a second of 20,000. The simulator did not repeat that with slow disks. |
+| `TestNoLabelGetsASecondKeyAfterARestoreInTheSecondCell` waits for a tally. | The wait is right: with that tally cut from the notes, two runs of two refused to make keys, as they must. But [a bug](bugs/late-twin-stops-keys.md) gives the same refusal, and the wait does not prevent it. Either may have been the one failure. |
+
+These are tightened:
+
+| Check | It now demands |
+|---|---|
+| Losses in `test/promises` | That two of the signature's own signers lost their disks, and all four unless a fault met the others as it was made. Any two disks and a coordinator's crash had been enough. A remote record names no signers, so there any two still are. |
+| Its audit | That a party which lacks a claim was both killed and named as a signer |
+| Its full disks | That no signed ID is refused for room. Retries of those, and listings, are timed meanwhile. |
+| A removed cell's IDs | Doubt and then `outcome_unknown`, through the router |
+| `disputes_test.go` | Votes from a wary seat |
+| `rob`, after a succession | That the thief's request signs when it has no fraud. That control lasts while `stolen-secret-reuses-job-approval` is open. |
+| A killed writer of a secret | No hidden file where files need names |
+| The simulator's `answersTo` | A refusal's verdict, beside its text |
+| The freezes' rig | A reply at once, or for a claim within its two waits |
+| The balancer's slow refusals | That its 503 came |
+| `TestOnlyAHeavyLoadIsSharedOut` | Even shares after 1 s, for 3.5. Half a second is too soon. |
+| `test/succession.sh` | That each forgery met a block of the page |
+
+These stay as they are:
+
+| Check | Why |
+|---|---|
+| The referee's `Owed` | Already narrowed. With seats that ask no ballot's owner, the storm of seed 6 fails. |
+| `TestOneClientShutsNobodyOut` | It now runs to the end of the room. |
+| `TestAFullStoreRefusesWorkAndKeepsEverySignature` | By rule 42 a full party still serves retries, and so stays ready. Only the party that filled need raise `room_low`. |
+| The three tests whose breaks had been masked | All are stricter. One waits 25 s for 27, which demands an earlier renewal. |
+| The tests of the jobs' witness | Their model gained faults. The test of a crowd's marks, and one break, went with their code. |
+| `TestAJobEndsThoughACallHasTimeForOnlyOneTrip` | Its sleep was there in 0.8.0. |
+| `TestAJobWritesNoMoreAfterPruning`, four pages for three | The cost of the token that shows a mixed file. Three fails. |
+| `TestMessagesGoBeforeSignatures`, 1 s for 2 | Rule 42 keeps room free, and the forecast is 1.7 s. What is kept is still checked row by row. |
+| The packages' 119 tries for 87 | One payment now buys a round of both gateways, so that a dead one cannot use up the budget. |
+| `TestCellsCarryEachOther` | 99% over its three seconds fails `no-room-for-all`, with 97.8%. Its bar is the promise's, over ten. |
+| The judge's "stall of one", and a far machine's loss | The first is the cost of sooner verdicts where none stalls. The second is a new case. |
+
+**Still weaker, and not tried:** the upgrade's judge does not see doubt end; the sagas' `lags` and `Ledger.Unconfirmed` excuse every label since the last rest; and the hedges' test is told of a queue, where it once made one. Nor were the testers' scripts, `TestSeeds`' marks, `TestASagaReplaysExactly`, the `DoubtKeys` break or the workloads read again.

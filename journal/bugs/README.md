@@ -422,6 +422,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A restore that failed left standing an earlier one's word that the party had every key](restore-keeps-earlier-word.md)
 - [Restoring a backup to one party moved confirmed labels to void keys](restore-moves-label.md)
 - [Once the first cell had been replaced, a restore needed the same four parties in both cells](restore-needs-same-four-twins.md)
+- [A replica that hears its restored twin late makes no keys](late-twin-stops-keys.md)
 - [With two cells, a cell that was restored alone found no label](restore-one-cell-of-two.md)
 - [A restore that was interrupted and run again left labels and listings at `retry` for good](restore-run-twice-leaves-keys-unconfirmed.md)
 - [A restore did nothing for a party whose host had an old manifest](restore-uses-stale-manifest.md)
