@@ -81,6 +81,44 @@ func TestCopiesThatFourPeersVouchForNeverGiveWay(t *testing.T) {
 	}
 }
 
+func TestRowsThatALiarAddsCostVouchedCopiesNothing(t *testing.T) {
+	c := smallCell(t)
+	c.sign(set(2, 3, 4, 5), 0, 0, 2000)
+	c.replaceDisk(1)
+	c.awaitAll(time.Minute)
+	for _, n := range c.nodes[2:7] {
+		n.down = true
+	}
+	c.sign(set(7), 0, 2000, 3500)
+	c.run(time.Minute)
+	c.expect(1, 0, 0, 3500)
+	for range 2 {
+		c.flood()
+		c.sign(set(1), 99, 0, 300) // was under way
+		c.run(2 * time.Second)
+		if c.expect(1, 0, 0, 2000); c.nodes[1].has(0, 2000, 3500) == 1500 {
+			t.Error("the liar's rows have kept their room")
+		}
+		c.restart(1)
+		c.run(10 * time.Second)
+	}
+}
+
+// A start has it compare every stamp again, with every peer, and it may take some rows that it then gives up.
+func TestAFullPartyDoesNotKeepCopyingWhatItGivesUp(t *testing.T) {
+	c := smallCell(t)
+	c.sign(set(2), 0, 0, 2000)
+	c.replaceDisk(1)
+	c.awaitAll(time.Minute)
+	c.flood()
+	n := c.restart(1)
+	c.awaitAll(time.Minute)
+	copied := n.Copied
+	if c.run(2 * time.Minute); n.Copied != copied {
+		t.Errorf("it had copied %d rows, and then %d", copied, n.Copied)
+	}
+}
+
 func TestAFullPartyKeepsItsOwnResultsAndSaysWhatItHasLeftOut(t *testing.T) {
 	c := smallCell(t)
 	c.flood()

@@ -250,13 +250,63 @@ func TestAClientThatHasJustStoppedLosesNothingToANewcomer(t *testing.T) {
 	y.keepsAll(first)
 }
 
-func TestAFloodCostsNoOtherClientItsDetails(t *testing.T) {
-	y := newTenancy(t)
+// whole counts those of some clients' signatures that have their details.
+func (y *tenancy) whole(l load) (whole, given int) {
+	for _, c := range l {
+		queries := slices.Clone(y.given[c.client])
+		for i := range queries {
+			queries[i].Bare = false
+		}
+		given += len(queries)
+		y.store.Get(queries, func(found []*results.Record) {
+			whole += len(slices.DeleteFunc(found, func(r *results.Record) bool { return r == nil || !r.Result.HasMessage }))
+		})
+	}
+	y.host.Run()
+	return whole, given
+}
+
+func TestAFloodCostsNoQuietClientItsDetails(t *testing.T) {
+	y, amid, flood := newTenancy(t), equal(1, 1, 1), equal(2, 1, 50)
 	y.fill(100, 20)
+	y.run(100, flood, amid, flood)
+	for range 2 {
+		y.expect("from before the flood", 100, 0, 20, 20)
+		if whole, given := y.whole(amid); whole < given || given < 80 {
+			t.Errorf("%d of %d results from amid the flood have their details", whole, given)
+		}
+		if whole, given := y.whole(flood); whole > given/4 || whole == 0 || y.store.Bytes() > y.quota {
+			t.Errorf("%d of the flood's %d have theirs, in %d bytes", whole, given, y.store.Bytes())
+		}
+		y.reopen()
+	}
+}
+
+// Quiet and busy clients take turns within a batch, and each row must keep its own details.
+func TestDetailsOfBothKindsAreServed(t *testing.T) {
+	r := newRig(t, 1<<30)
+	var recs []results.Record
+	for i := range 1000 {
+		if recs = append(recs, record(1, i)); i%13 < 2 {
+			recs[i].Client = page.Tag{1, byte(i), byte(i >> 8)}
+		}
+	}
+	r.store.Begin(stamp(1)).Put(recs)
+	r.host.Advance(time.Second)
+	r.expect("while its stamp is open", 1, 0, 1000, 1000)
+	r.restart(2)
+	if r.expect("after a restart", 1, 0, 1000, 1000); len(r.files(".msg")) != 2 {
+		t.Errorf("it has %v", r.files(".msg"))
+	}
+}
+
+func TestAFloodCostsNoOtherBusyClientItsDetails(t *testing.T) {
+	y, other := newTenancy(t), equal(1, 1, 50)
+	y.run(10, other)
 	y.run(100, equal(2, 1, 100))
 	var fault error
-	if _, whole := y.count(100, 0, 20); whole < 20 {
-		fault = fmt.Errorf("%d of 20 results have their details", whole)
+	if whole, given := y.whole(other); whole < given {
+		fault = fmt.Errorf("%d of %d results have their details", whole, given)
 	}
 	known.Bug(t, "flood-still-costs-others", fault)
 }

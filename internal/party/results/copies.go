@@ -36,8 +36,7 @@ type source struct {
 }
 
 func (s *Store) addCopies(p *part) {
-	p.dropped[detailsKind] = true
-	p.dropped[largeKind] = true
+	p.dropped = [kinds]bool{busyKind: true, detailsKind: true, largeKind: true}
 	p.expires = p.made() + s.retention
 	s.sources[p.source].parts = append(s.sources[p.source].parts, p)
 	h := s.section(p, p.stamp).holding
@@ -101,7 +100,9 @@ func (s *Store) giveUpCopies() bool {
 		return false
 	}
 	largest.leftOut = max(largest.leftOut, largest.parts[i].expires)
+	h := largest.parts[i].sections[0].holding
 	s.remove(largest.parts[i])
+	s.weighCopies(h)
 	return true
 }
 
@@ -115,7 +116,7 @@ func (s *Store) Takes(stamp ident.PanelID, from ident.Party, age time.Duration) 
 	}
 	largest, total := s.largestSource()
 	own := &s.sources[from]
-	fair := total < s.anyCopies() || own.bytes < largest.bytes/2 || s.holdings[stamp].allowed()
+	fair := total < s.anyCopies() || own.bytes < largest.bytes/2 || s.holdings[stamp].allows(rowsIn(s.copiesUnder(stamp)))
 	if s.Kept() < s.limit && (fair || s.hasRoom()) && int64(len(own.parts)) < max(int64(s.retention/partLife)*partsPerLife, leastParts) {
 		return true
 	}

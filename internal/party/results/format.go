@@ -22,8 +22,9 @@ const Dir = "results"
 type kind int
 
 const (
-	// A page of details has an entry for each row of one page of the log.
-	detailsKind kind = iota
+	// A page of details has an entry for each row of one page of the log. Busy clients' are in a file of their own.
+	busyKind kind = iota
+	detailsKind
 	// A large message has a page to itself, in a file that is dropped apart from the details.
 	largeKind
 	logKind
@@ -31,7 +32,7 @@ const (
 	kinds
 )
 
-var suffixes = [kinds]string{".msg", ".big", ".log", ".idx"}
+var suffixes = [kinds]string{".busy.msg", ".msg", ".big", ".log", ".idx"}
 
 // version is that of the logs which are written. Those of earlier ones have one stamp each, and no handles.
 const version = 3

@@ -376,7 +376,8 @@ func (s *Store) fetch(r *pages.Reader, pr *probe, q *Query, offset uint32) (*Rec
 		return r.Read(s.disk, pr.files[k], int64(at.Offset)+int64(at.Length), int64(at.Offset), int(at.Length))
 	}
 	var all page.Details
-	if data, err = read(detailsKind, page.ReadHead(data).Details); err == nil && codec.Decode(data, all.Fields) == nil && position < len(all) {
+	head := page.ReadHead(data)
+	if data, err = read(detailsOf(head.Busy), head.Details); err == nil && codec.Decode(data, all.Fields) == nil && position < len(all) {
 		record.Complete(&all[position])
 		if large := all[position].Large; q.Small {
 			record.Skipped = large.Length > 0

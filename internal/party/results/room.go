@@ -40,7 +40,9 @@ func (s *Store) Bytes() int64 { return s.detailBytes() + s.signatureBytes() }
 
 func (s *Store) signatureBytes() int64 { return s.bytes[logKind] + s.bytes[indexKind] }
 
-func (s *Store) detailBytes() int64 { return s.bytes[detailsKind] + s.bytes[largeKind] }
+func (s *Store) detailBytes() int64 {
+	return s.bytes[busyKind] + s.bytes[detailsKind] + s.bytes[largeKind]
+}
 
 func (p *part) signatureBytes() int64 { return p.size[logKind] + p.size[indexKind] }
 
@@ -122,18 +124,15 @@ func (s *Store) oldestClosed() *part {
 	return nil
 }
 
-// dropOldestDetails takes from whichever kind has more, so that large messages
-// leave the rest half of the room.
+// dropOldestDetails takes from whichever kind has most, so that large messages
+// and busy clients leave the rest a third of the room for details.
 func (s *Store) dropOldestDetails() bool {
-	k := detailsKind
-	if s.bytes[largeKind] > s.bytes[k] {
-		k = largeKind
-	}
+	k := kind(slices.Index(s.bytes[:], slices.Max(s.bytes[:logKind])))
 	if s.bytes[k] == 0 {
 		return false
 	}
 	p := s.detailed[k][0]
-	if k == detailsKind {
+	if k != largeKind {
 		s.detailsCut = max(s.detailsCut, s.due(p))
 		s.drop(p, largeKind) // only the details say where they are
 	}

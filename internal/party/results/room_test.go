@@ -44,9 +44,9 @@ func TestMessagesGoBeforeSignatures(t *testing.T) {
 	for s := range stamps {
 		r.expectSignatures("under the quota", s, 0, 200, 200)
 	}
-	r.expect("the oldest, whole", 0, 0, 200, 0)
+	r.expect("the oldest since its client was busy, whole", 1, 0, 200, 0)
 	r.expect("the newest, whole", stamps-1, 0, 200, 200)
-	if got := r.get(0, 1); !got.Bare || !got.UndoLost || r.get(0, 5).UndoLost {
+	if got := r.get(1, 1); !got.Bare || !got.UndoLost || r.get(1, 5).UndoLost {
 		t.Errorf("the oldest came back as %+v", got)
 	}
 }
@@ -75,7 +75,7 @@ func TestAnOpenStampKeepsEverySignature(t *testing.T) {
 	table, n := r.store.Begin(stamp(2)), 0
 	for ; r.store.Free() > 0; n += 100 {
 		put(table, 2, n, n+100)
-		if r.host.Advance(20 * time.Millisecond); r.disk.Used() > quota {
+		if r.host.Advance(20 * time.Millisecond); r.store.Bytes() > quota || r.disk.Used() > quota+4<<10 { // the log is in journal/
 			t.Fatalf("%d bytes on disk, and still not full", r.disk.Used())
 		}
 	}

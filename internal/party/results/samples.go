@@ -18,7 +18,7 @@ func (s *Store) Samples(turn int) (samples []pages.Sample) {
 		newest = s.parts[len(s.parts)-1]
 	}
 	for _, p := range slices.Compact([]*part{all[0], all[turn%n], newest}) {
-		for _, k := range []kind{logKind, detailsKind} {
+		for _, k := range []kind{logKind, detailsKind, busyKind} {
 			size := s.log.Stored(p.path(k), p.size[k])
 			if p.good > 0 && size > 0 && !p.failed {
 				samples = append(samples, pages.Sample{

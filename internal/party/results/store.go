@@ -28,8 +28,8 @@
 //     old, in hex, with -N after that as above. If lost or damaged: the same.
 //   - results/vouched (version 1): how many copies of each stamp the peers have vouched for. If lost or
 //     damaged: they vouch again.
-//   - results/*.msg, *.big (their logs' version): their keys and messages; messages over 2 KiB. If
-//     lost or damaged: a peer serves the lookup.
+//   - results/*.msg, *.busy.msg, *.big (their logs' version): their keys and messages; those of busy
+//     clients; messages over 2 KiB. If lost or damaged: a peer serves the lookup.
 //   - results/*.idx, *.stamps.idx (version 1): an index of one log; a catalogue of which logs have
 //     each closed stamp. If lost or damaged: rebuilt from the logs.
 //   - results/probe (no version): one byte, for a moment, to see whether the directory takes writes.
@@ -37,7 +37,7 @@
 //   - results/*.age (no version): in its name, how long the party has run, and what went early. If
 //     lost or damaged: results last longer.
 //
-// Results take three to eight inodes and about 1 KB of memory for each half minute or 192 MiB, however
+// Results take three to nine inodes and about 1 KB of memory for each half minute or 192 MiB, however
 // many coordinators there are.
 package results
 

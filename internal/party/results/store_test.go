@@ -260,7 +260,7 @@ func TestCopiedFilesAreNotBelieved(t *testing.T) {
 	for _, step := range []struct {
 		suffix            string
 		signatures, whole int
-	}{{".idx", 100, 100}, {".msg", 100, 0}, {".log", 0, 0}} {
+	}{{".idx", 100, 100}, {".busy.msg", 100, 0}, {".log", 0, 0}} {
 		files := r.files(step.suffix)
 		data, _ := r.disk.Read(files[0])
 		_ = r.disk.Replace(files[1], data)
@@ -285,7 +285,7 @@ func TestFullDisk(t *testing.T) {
 	r.expect("old, indexed", 1, 0, 100, 100)
 	r.expect("old, not indexed", 2, 0, 100, 100)
 	r.expect("new, while full", 3, 0, 300, 300)
-	if n := len(r.disk.Files()); n > 10 || !strings.Contains(r.host.Logged(), "no space left") {
+	if n := len(r.disk.Files()); n > 10+1 || !strings.Contains(r.host.Logged(), "no space left") { // the first part has details of both kinds
 		t.Fatalf("%d files, and this log:\n%s", n, r.host.Logged())
 	}
 	r.disk.SetCapacity(memdisk.Unlimited)

@@ -146,7 +146,8 @@ func (s *Store) startIndex() {
 	var err error
 	var partial bool
 	var left *[indexKind]int64 // of its files, if they were looked at
-	sizes := [indexKind]int64{detailsKind: p.size[detailsKind], largeKind: p.size[largeKind], logKind: p.good}
+	sizes := [indexKind]int64(p.size[:])
+	sizes[logKind] = p.good
 	s.host.Work(host.IO, func() {
 		if evicted {
 			return

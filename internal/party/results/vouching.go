@@ -12,7 +12,7 @@ import (
 
 // No copy can be verified, but their number can be bounded. Each party lists how many rows of a stamp it
 // vouches for: its own, and as many copies as t of its peers vouched for. One of any t is honest, so no liar can raise
-// that number. While a stamp's copies stay within it, they have the same right to room as the party's own rows.
+// that number. A stamp's first copies, up to it, have the same right to room as the party's own rows.
 
 // vouchedName is sealed pages, each a list of stamps and their allowances.
 const (
@@ -77,20 +77,22 @@ func (s *Store) Vouch(stamp ident.PanelID, peer ident.Party, rows uint64, t int)
 	})
 }
 
-// allowed leaves some slack for rows that only a few peers have.
-func (h *holding) allowed() bool {
-	return h != nil && h.allowance > 0 && rowsIn(h.copies) <= h.allowance+h.allowance/8
+// allows leaves some slack for rows that only a few peers have.
+func (h *holding) allows(copies uint64) bool {
+	return h != nil && h.allowance > 0 && copies <= h.allowance+h.allowance/8
 }
 
-// weighCopies finds whether a stamp's copies are vouched for. That lapses, since a liar can put off their expiry.
+// weighCopies finds which of a stamp's copies are vouched for. They are the first, so rows that a liar adds
+// cost those nothing. That lapses, since a liar can put off their expiry.
 func (s *Store) weighCopies(h *holding) {
 	if h.allowance == 0 {
 		return
 	}
-	allowed := h.allowed()
+	var rows uint64
 	for _, c := range h.copies {
 		p := c.part
-		vouched := allowed && s.age()-time.Duration(p.number)*time.Millisecond < 2*s.retention
+		rows += c.tally.rows
+		vouched := h.allows(rows) && s.age()-time.Duration(p.number)*time.Millisecond < 2*s.retention
 		if vouched != p.vouched {
 			s.countUnvouched(p, -p.signatureBytes())
 			p.vouched = vouched

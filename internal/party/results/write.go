@@ -57,6 +57,7 @@ type writer struct {
 // write is the first batches of the queue, in one commit.
 type write struct {
 	store   *Store
+	age     time.Duration
 	batches int
 	parts   []*growth
 	err     error // if so, it has added nothing to the log
@@ -155,7 +156,7 @@ func (s *Store) take() wal.Write {
 	if s.taken == len(s.queue) || s.unlisted != nil || s.failing != nil && (s.underWay > 0 || s.pausing && len(s.waiters) == 0) {
 		return nil
 	}
-	w := &write{store: s}
+	w := &write{store: s, age: s.age()}
 	var records, bytes int64
 	for _, b := range s.queue[s.taken:] {
 		if records >= maxWriteRecords || bytes >= maxWriteBytes {
@@ -236,7 +237,7 @@ func (s *Store) livePart(t *Table) *part {
 
 func (s *Store) takesMore(p *part, t *Table) bool {
 	age := s.age() - p.begun
-	bytes := p.size[logKind] + p.size[detailsKind] + p.size[largeKind]
+	bytes := p.size[logKind] + p.size[busyKind] + p.size[detailsKind] + p.size[largeKind]
 	large := bytes > 0 && bytes >= min(maxPartBytes, s.limit/(2*detailsShare)) || len(p.sections) >= maxSections
 	if p.full || p.failed || age >= s.grain() || large {
 		return false
@@ -252,7 +253,7 @@ func (s *Store) takesMore(p *part, t *Table) bool {
 		}
 	}
 	// A part whose details were dropped takes no more of them.
-	return age < tickInterval || !p.dropped[detailsKind] && !p.dropped[largeKind]
+	return age < tickInterval || !slices.Contains(p.dropped[:logKind], true)
 }
 
 func (s *Store) beginPart(t *Table) *part {
@@ -305,10 +306,12 @@ func (s *Store) grown(g *growth) {
 		s.filling.Signatures += g.size[logKind] - p.good + int64(float64(len(g.entries)-len(p.entries))*index.EntrySpace)
 		p.expires = s.age() + s.retention
 	}
-	if !p.dropped[detailsKind] {
-		s.filling.Details += g.size[detailsKind] - p.size[detailsKind]
+	for k := range largeKind {
+		if !p.dropped[k] {
+			s.filling.Details += g.size[k] - p.size[k]
+		}
 	}
-	s.count(g, detailsKind, largeKind, logKind)
+	s.count(g, indexKind)
 	for client, rows := range g.rowsOf {
 		p.draft.rowsOf[client] += rows
 	}
@@ -326,9 +329,9 @@ func (s *Store) grown(g *growth) {
 	}
 }
 
-// count notes what a write added to some of a part's files, but not to those that were dropped meanwhile.
-func (s *Store) count(g *growth, files ...kind) {
-	for _, k := range files {
+// count notes what a write added to a part's files of the kinds before one, but not to those that were dropped meanwhile.
+func (s *Store) count(g *growth, before kind) {
+	for k := range before {
 		if !g.part.dropped[k] && g.size[k] > g.part.size[k] {
 			s.cache.wrote(g.part, g.size[k]-g.part.size[k])
 			s.resize(g.part, k, g.size[k])
@@ -364,7 +367,7 @@ func (s *Store) failed(g *growth, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		s.gone = p.path(detailsKind)
 	}
-	s.count(g, detailsKind, largeKind)
+	s.count(g, logKind)
 	if p.good == 0 && p.writes == 0 {
 		s.remove(p)
 	}

@@ -39,11 +39,18 @@ type Extent struct{ Offset, Length uint32 }
 // Head starts a page of the log.
 type Head struct {
 	Details Extent
+	Busy    bool   // they are in the file for busy clients
 	Undo    uint32 // a bit for each row that was put with an Undo
 }
 
+// busyBit is set in the offset, so a release that has no such file finds nothing there.
+const busyBit = 1 << 31
+
 // Put writes the head at the start of a page.
 func (h Head) Put(page []byte) {
+	if h.Busy {
+		h.Details.Offset |= busyBit
+	}
 	binary.BigEndian.PutUint32(page, h.Details.Offset)
 	binary.BigEndian.PutUint32(page[4:], h.Details.Length)
 	binary.BigEndian.PutUint32(page[8:], h.Undo)
@@ -51,7 +58,8 @@ func (h Head) Put(page []byte) {
 
 // ReadHead reads the head of a page that has a row.
 func ReadHead(page []byte) Head {
-	return Head{Extent{binary.BigEndian.Uint32(page), binary.BigEndian.Uint32(page[4:])}, binary.BigEndian.Uint32(page[8:])}
+	offset := binary.BigEndian.Uint32(page)
+	return Head{Extent{offset &^ busyBit, binary.BigEndian.Uint32(page[4:])}, offset >= busyBit, binary.BigEndian.Uint32(page[8:])}
 }
 
 // AppendRow adds a record to a page of the log.
