@@ -4,10 +4,16 @@
 
 **Cause.** An export tells the party by replacing `journal/exported`, which takes a new block. Since [unexported records stay](../nothing-deleted-for-room.md), the party may have nothing else to delete.
 
-**Done.** The export now exits with 1, and says to free some space and export again. Nothing is lost meanwhile.
+**Fix.** The party keeps one block in `journal/exported-spare`. An export that finds no room writes the mark into that block, and renames it over the old one. The party makes another once it can.
 
-**To try.** Have the party keep a spare file in `journal/`, which an export deletes before it writes the mark. Overwriting the mark in place would not serve a first export, and the party could read a torn mark as a later one.
+| Other option | Why not |
+|---|---|
+| Delete the spare, and then write the mark | The other program takes the block first, as the test's does. |
+| Overwrite the mark in place | A first export has none, and the party could read a torn mark as a later one. |
+| Put the mark in an empty file's name | The party would have to list a day's journal twice a second. |
+
+**Cost.** One block. A file system that copies on write has no use for it, and nor has a volume that was full before this release first ran. There the export exits with 1 as before, and says to free some space.
 
 **Test.** `TestAnExportFreesAVolumeWithNoBlockLeft` in `test/e2e`.
 
-State: open
+State: fixed

@@ -28,6 +28,7 @@ import (
 const (
 	journalFiles  = "journal/*.log"
 	journalRuns   = "journal/*.run" // empty
+	spareBlock    = "journal/exported-spare"
 	resultLogs    = "results/*.log"
 	resultDetails = "results/*.msg"
 	resultIndexes = "results/*.idx"
@@ -43,7 +44,7 @@ const (
 	anchored      = "anchored" // empty
 )
 
-var storedKinds = []string{journalFiles, journalRuns, resultLogs, resultDetails, resultIndexes, resultAge, transcripts, shareLogs, confirmedLogs, reserveDeed, reserveChunks, policyCopies, anchors, anchored}
+var storedKinds = []string{journalFiles, journalRuns, spareBlock, resultLogs, resultDetails, resultIndexes, resultAge, transcripts, shareLogs, confirmedLogs, reserveDeed, reserveChunks, policyCopies, anchors, anchored}
 
 var damages = map[string]func(data []byte) []byte{
 	"first bit flipped":  func(data []byte) []byte { data[0] ^= 0x80; return data },

@@ -15,7 +15,6 @@ import (
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/status"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -118,17 +117,29 @@ func TestAnExportFreesAVolumeWithNoBlockLeft(t *testing.T) {
 	n := c.Party(1)
 	c.smallDisk(n)
 	c.signsWith(1, 2, 3, 4)
-	c.Stop(n) // so that it frees nothing meanwhile
-	free := c.fill(n)
 	export := []string{"audit", "export", "--config", n.Config, "--dir", testcluster.Elsewhere(t), "--regular"}
-	out, fault := c.Run(export...)
-	if _, err := os.Stat(filepath.Join(n.DataDir, journal.MarkName)); err != nil && (fault == nil || !strings.Contains(out, "free some space")) {
-		t.Errorf("the party has not been told, and the export gives %v:\n%s", fault, out)
+	var last journal.Mark
+	for range 2 { // the party makes its spare block again
+		c.Await(func() error {
+			_, err := os.Stat(filepath.Join(n.DataDir, journal.SpareName))
+			return err
+		})
+		c.Stop(n) // so that it frees nothing meanwhile
+		free := c.fill(n)
+		c.does(export...)
+		text, err := os.ReadFile(filepath.Join(n.DataDir, journal.MarkName))
+		if c.Must(err); journal.ParseMark(text) == last {
+			t.Errorf("the party has not been told: the mark is %q", text)
+		}
+		last = journal.ParseMark(text)
+		if out, err := c.Run(export...); err == nil || !strings.Contains(out, "free some space") {
+			t.Errorf("with the spare block gone too, the export gives %v:\n%s", err, out)
+		}
+		free()
+		c.does(export...)
+		c.Start(n)
+		c.signsWith(1, 2, 3, 4)
 	}
-	free()
-	_, err := c.Run(export...)
-	c.Must(err)
-	known.Bug(t, "export-cannot-free-a-full-volume", fault)
 }
 
 func TestNoKeyIsConfirmedUntilAFullDiskHasIt(t *testing.T) {

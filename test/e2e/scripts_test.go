@@ -60,6 +60,33 @@ func TestAScriptCanRelyOnTheAuditsCommands(t *testing.T) {
 	}
 }
 
+func TestAPipedExportCountsOnlyOnceItHasComeBack(t *testing.T) {
+	c, dir := start(t, testcluster.Options{}), testcluster.Elsewhere(t)
+	c.Stop(c.Parties[4:]...)
+	n := c.Party(1)
+	export := func(flags ...string) (piped []byte, mark journal.Mark) {
+		c.signs(c.Keys[0])
+		piped, err := exec.CommandContext(t.Context(), testcluster.Binary(t), append([]string{"audit", "export", "--config", n.Config, "--out", "-", "--regular"}, flags...)...).Output()
+		c.Must(err)
+		text, _ := os.ReadFile(filepath.Join(n.DataDir, journal.MarkName)) // there may be none
+		return piped, journal.ParseMark(text)
+	}
+	first, mark := export()
+	if mark != (journal.Mark{}) {
+		t.Fatalf("an export that may have gone nowhere has moved the mark to %v", mark)
+	}
+	kept := filepath.Join(dir, "first")
+	c.Must(os.WriteFile(kept, first, 0o600))
+	second, afterFirst := export("--after", kept)
+	if _, again := export("--after", kept); afterFirst == mark || again != afterFirst {
+		t.Fatalf("with only the first export kept, the mark is %v, and then %v", afterFirst, again)
+	}
+	c.Must(os.WriteFile(kept, second, 0o600))
+	if _, afterSecond := export("--after", kept); afterSecond == afterFirst {
+		t.Errorf("with the second kept, the mark is still %v", afterSecond)
+	}
+}
+
 // A shell leaves its loop at Ctrl-C only if the command died of the signal.
 func TestACommandDiesOfItsSignal(t *testing.T) {
 	must := func(err error) {

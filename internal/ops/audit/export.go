@@ -53,8 +53,9 @@ type Exported struct {
 	First bool
 
 	// Reached is the place of its last group, and Followed says that it was made after an earlier export.
-	Reached  journal.Mark
-	Followed bool
+	// From is where that one ended, unless Restarted.
+	Reached, From journal.Mark
+	Followed      bool
 }
 
 // Options say what an export holds, and in which form.
@@ -108,6 +109,7 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 		head.After, x.Followed = after.end.Groups, true
 		if x.Restarted = after.end.Groups > 0 && !x.holds(after.end); !x.Restarted {
 			from = after.end
+			x.From = journal.Mark{Segment: from.Segment, Offset: from.Offset}
 		}
 	}
 	segments, err := x.list()

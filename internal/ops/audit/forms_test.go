@@ -137,7 +137,7 @@ func TestTheNumbersOfExportsAreOnlyTakenWhereTheyCanBeKept(t *testing.T) {
 	paths := w.exportAll()
 	var out bytes.Buffer
 	src := audit.Source{Secret: cluster.Parties[0], DataDir: old, Copy: true}
-	must(0, series.Acknowledge(src, must(audit.Export(t.Context(), &out, src, audit.Options{})), "", series.ByHand, true))
+	must(0, series.Acknowledge(src, must(audit.Export(t.Context(), &out, src, audit.Options{})), os.DevNull, series.ByHand, true))
 	if left, _ := filepath.Glob(filepath.Join(old, "*", "exported")); len(left) > 0 || len(must(os.ReadDir(old))) > 1 {
 		t.Errorf("an export of a copy left %v", left)
 	}

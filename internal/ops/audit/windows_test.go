@@ -182,7 +182,7 @@ func TestOnlyOneSeriesOfExportsLetsRecordsGo(t *testing.T) {
 		}
 		w.sign(spend{})
 		before := mark()
-		err := series.Acknowledge(src, must(audit.Export(t.Context(), io.Discard, src, o)), "", name, adopt)
+		err := series.Acknowledge(src, must(audit.Export(t.Context(), io.Discard, src, o)), os.DevNull, name, adopt)
 		if (mark() != before) != moves || errors.Is(err, series.ErrNotRegular) == moves {
 			t.Fatalf("%s moved the mark from %v to %v: %v", name, before, mark(), err)
 		}

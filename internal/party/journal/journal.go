@@ -14,6 +14,8 @@
 //     peers.
 //   - journal/exported, export-count (version 1, and none): where the last regular export ended, and
 //     its directory; a byte per export. If lost or damaged: export_overdue until the next export.
+//   - journal/exported-spare (no version): a block for journal/exported on a full volume. If lost:
+//     written again.
 //   - journal/*.run (no version): in their names, the latest incarnations that have had this journal.
 //     If lost or damaged: a peer that has missed a run may report a rollback.
 //   - journal/anchor, results/anchor, anchored (version 1): markers that show whether journal/ or

@@ -10,6 +10,9 @@ import (
 // MarkName is the file in which an export leaves its Mark.
 const MarkName = Dir + "/exported"
 
+// SpareName is a block that the party keeps for the mark, so that an export can free a volume that has no other.
+const SpareName = MarkName + "-spare"
+
 // Mark is the place in the journal of the last group that was exported. It is
 // not sealed: whoever can change it can as well delete the journal.
 type Mark struct {

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"path"
 	"slices"
 	"strings"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/status"
 )
@@ -48,6 +48,9 @@ func (k *Keeper) nextProbes() (stores [2][]probe) {
 // run is a job. A file that the disk cannot read just now counts as intact.
 func (w *watch) run(d host.Disk, stores [2][]probe) {
 	w.anchors.place(d)
+	if text, err := d.Read(journal.SpareName); w.anchors.placed && len(text) == 0 && pages.Failure(err) == nil {
+		_ = d.Replace(journal.SpareName, journal.Mark{}.Text()) // the next look tries again
+	}
 	for _, probes := range stores {
 		for i := range probes {
 			p := &probes[i]
@@ -89,7 +92,7 @@ func allBlank(probes []probe) bool {
 		if p.found != pages.Blank {
 			return false
 		}
-		begun[strings.TrimSuffix(p.Name, path.Ext(p.Name))] = true
+		begun[strings.Split(p.Name, ".")[0]] = true
 	}
 	return len(begun) >= 3
 }

@@ -104,11 +104,12 @@ func TestNoCrashOrEvictionIsTakenForDamage(t *testing.T) {
 
 // blank gives the newest files of results their lengths and no data, as a power cut can.
 func (p *party) blank(parts int) {
-	for _, suffix := range []string{".log", ".msg"} {
-		files := slices.DeleteFunc(p.Files(), func(f host.File) bool {
-			return !strings.HasPrefix(f.Name, results.Dir) || !strings.HasSuffix(f.Name, suffix)
-		})
-		for _, f := range files[len(files)-parts:] {
+	logs := slices.DeleteFunc(p.Files(), func(f host.File) bool {
+		return !strings.HasPrefix(f.Name, results.Dir) || !strings.HasSuffix(f.Name, ".log")
+	})
+	first := strings.TrimSuffix(logs[len(logs)-parts].Name, ".log")
+	for _, f := range p.Files() {
+		if ext := path.Ext(f.Name); f.Name > first && (ext == ".log" || ext == ".msg") {
 			_ = p.Replace(f.Name, make([]byte, f.Size))
 		}
 	}

@@ -174,7 +174,8 @@ func newVolume(t *testing.T, size int64) *volume {
 
 func TestADiskThatCanHoldTheRetentionDoes(t *testing.T) {
 	const retention = 300
-	v := newVolume(t, retention*perSecond*150) // a signature takes 100 bytes, and its message 290
+	// A signature takes 100 bytes, and its message 290. The first 16 KiB of those stay, since their client was quiet.
+	v := newVolume(t, retention*perSecond*150+16<<10)
 	p := v.start(retention * time.Second)
 	v.run(2*retention, true)
 	s := p.Status()

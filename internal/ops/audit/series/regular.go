@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/party/journal"
@@ -47,7 +49,7 @@ func readMark(path string) (mark []byte, rest string, err error) {
 
 // Acknowledge tells the party that an export is safely written, so that it may delete those records. The party goes by one
 // series alone, or a copy taken on the side would cost that series records. With adopt, this becomes the one. So it does
-// if it follows a mark that an earlier release has left. file is the export's absolute path, or nothing for a pipe.
+// if it follows a mark that an earlier release has left. file is the export's absolute path.
 func Acknowledge(src audit.Source, x audit.Exported, file string, series Name, adopt bool) error {
 	if src.Copy {
 		return nil
@@ -72,9 +74,14 @@ func Acknowledge(src audit.Source, x audit.Exported, file string, series Name, a
 	}
 	write := func(path string, mark []byte, rest string) error {
 		defer src.Give(path)
-		return disk.WriteFile(path, append(mark, rest...))
+		text := append(mark, rest...)
+		err := disk.WriteFile(path, text)
+		if host.NoRoom(err) && replaceFrom(filepath.Join(src.DataDir, journal.SpareName), path, text) == nil {
+			return nil
+		}
+		return err
 	}
-	if file == "" || disk.Apart(file, filepath.Dir(path)) {
+	if disk.Apart(file, filepath.Dir(path)) {
 		return write(path, x.Reached.Text(), string(series))
 	}
 	waiting := filepath.Join(src.DataDir, waitingName)
@@ -94,4 +101,22 @@ func Acknowledge(src audit.Source, x audit.Exported, file string, series Name, a
 		return err
 	}
 	return ErrSameDevice
+}
+
+// replaceFrom is [disk.WriteFile] into the block of a spare file, which no other program can take meanwhile.
+// It first renames that, so no other export writes there too.
+func replaceFrom(spare, path string, text []byte) error {
+	taken := spare + "~"
+	if err := os.Rename(spare, taken); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(taken, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(text)
+	if err := errors.Join(err, file.Truncate(int64(len(text))), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(taken, path), disk.SyncDir(filepath.Dir(path)))
 }

@@ -58,7 +58,12 @@ func newAuditExportCmd() *cobra.Command {
 			for _, why := range next.Unusable {
 				fmt.Fprintf(cmd.ErrOrStderr(), "passing over an export that cannot be read: %v\n", why)
 			}
-			name, file, err := locate(seriesDir, next.Path)
+			// Nothing shows that a pipe's export has arrived, until it comes back as --after. So that is the one that counts.
+			counted, piped := next.Path, next.Path == "-"
+			if piped {
+				counted = afterPath
+			}
+			name, file, err := locate(seriesDir, counted)
 			if err != nil {
 				return err
 			}
@@ -69,7 +74,12 @@ func newAuditExportCmd() *cobra.Command {
 				return err
 			}
 			describeExport(cmd.ErrOrStderr(), sum)
+			if piped {
+				sum.Reached = sum.From
+			}
 			switch {
+			case regular && piped && (!sum.Followed || sum.Restarted):
+				fmt.Fprintln(cmd.ErrOrStderr(), "an export to standard output counts only once a later one is given it with --after")
 			case regular || seriesDir != "":
 				if err = series.Acknowledge(src, sum, file, name, regular); host.NoRoom(err) {
 					return fmt.Errorf("the export was written, but frees nothing until the party can be told: free some space on its volume, and export again: %w", err)
@@ -113,11 +123,8 @@ func checkOutrun(w io.Writer, sum audit.Exported, inSeries bool) error {
 	return nil
 }
 
-// locate names an export's series and its file, whatever links and working directory led to them. A pipe is no file.
+// locate names an export's series and its file, whatever links and working directory led to them.
 func locate(seriesDir, path string) (_ series.Name, file string, _ error) {
-	if path == "-" {
-		return series.ByHand, "", nil
-	}
 	dir, err := filepath.Abs(filepath.Dir(path))
 	if err == nil {
 		dir, err = filepath.EvalSymlinks(dir)
