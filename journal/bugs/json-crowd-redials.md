@@ -16,7 +16,14 @@ In the first, handshakes were 55% of the coordinator's CPU, and dialling was 78%
 
 **What failed.** We had guessed that fewer turns for handshakes, while calls are late, would end it. The second row is the most that this could gain. Callers pay for each hello before the coordinator can hold it back, and the calls behind those hellos still wait. The cure is for calls to share a connection, as they do by gRPC or the SDK, or for callers to keep the connections that they dial. We have not tried callers on machines of their own.
 
-A hello that has waited a quarter of a second could be closed, and [a patch](json-crowd-redials.patch) does so. It has not been run. It would turn the wait into a failed dial, which is no answer either, and would turn away most of a crowd that reconnects after a failover.
+A hello that has waited a quarter of a second could be closed, and [a patch](json-crowd-redials.patch) does so. It makes things worse, since each caller that is turned away dials again. Each row is one run at `--scale 0.1` on three cores of a shared machine, which the callers used too:
+
+| | Signatures a second | Never signed, of 44,561 | Tries with no answer in a second |
+|---|---|---|---|
+| As it is | 2,490 | 1,611 | 31,135 |
+| With the patch | 975 | 26,148 | 62,754 |
+
+The test below passed with the patch, because it took a failed dial for an answer. It no longer does.
 
 Refusing a churning client's calls at once would end their overlap, and so its dials. But churn shows only once connections close, and the test's first wave of dials alone takes a second. It would also refuse a client's well-kept connections for the sake of its other programs. It was argued, and not built.
 

@@ -23,7 +23,8 @@ type redialer struct {
 	kept   chan raw
 }
 
-func (s *redialer) call() {
+// call reports whether it got an answer. A dial that fails is none.
+func (s *redialer) call() (answered bool) {
 	var c raw
 	select {
 	case c = <-s.kept:
@@ -33,12 +34,13 @@ func (s *redialer) call() {
 	}
 	_ = c.SetDeadline(time.Now().Add(patience))
 	body := s.hi("")
-	c.ask(post+"Content-Length: %d\r\n\r\n%s", s.auth, len(body), body)
+	got := c.ask(post+"Content-Length: %d\r\n\r\n%s", s.auth, len(body), body)
 	select {
 	case s.kept <- c:
 	default:
 		_ = c.Close()
 	}
+	return got.status != 0
 }
 
 // Handshakes are made dear, so that a few sessions stand for a crowd. Virtual time has no cores to
@@ -70,8 +72,7 @@ func TestSessionsWhoseCallsOverlapAreAnsweredWithinASecond(t *testing.T) {
 				due := time.Now()
 				for _, s := range sessions {
 					calls.Go(func() {
-						s.call()
-						if time.Since(due) > time.Second {
+						if !s.call() || time.Since(due) > time.Second {
 							late.Add(1)
 						}
 					})
