@@ -13,12 +13,10 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A cancel that overtakes one stalled signer stays in doubt](cancel-overtakes-a-signer.md)
 - [Marks that are made after a handover reach the successor only through a coordinator that both epochs list](marks-after-handover-need-a-carrier.md)
 - [A stolen gateway's secret signs an approved job's message again](stolen-secret-reuses-job-approval.md)
-- [One client's flood on many streams takes a small coordinator past its `memory`](stream-flood-passes-memory.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
-- [An export frees nothing on a volume that has no block left](export-cannot-free-a-full-volume.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
@@ -67,6 +65,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One seed left the index of keys with seven segments](index-has-seven-segments.md)
 - [The simulator called `message_dropped` untrue after a host had damaged the message](damaged-message-called-dropped.md)
 - [Two leads on what a party does not check](two-leads-on-guards.md)
+- [Four leads on disk and memory](four-leads-on-room.md)
 - [Five leads on final answers](five-leads-on-final-answers.md)
 - [Five leads about jobs that gave no wrong answer or lasting outage](five-leads-on-jobs.md)
 - [`succession run --gone` is not signed by the operators](gone-is-not-signed.md)
@@ -369,6 +368,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 ### Audit (`ops/audit`, `party/journal`)
 
 - [An export that was moved away each time never counted, if each had the same name](export-under-one-name-never-counts.md)
+- [An export frees nothing on a volume that has no block left](export-cannot-free-a-full-volume.md)
+- [An export to standard output counted as a safe copy at once](piped-export-counts-at-once.md)
 - [A key's events left out, in silence, that its child was disabled](audit-omits-disabled-child.md)
 - [With one party's exports missing, `audit find` vouched for too late a time](audit-vouches-past-its-exports.md)
 - [`audit find` said "not signed" after a handover that its exports recorded](audit-ignores-handover-that-it-reads.md)
@@ -771,6 +772,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A retry through Vault's Transit API got a second signature, at a gateway with no job store](transit-retry-signs-again.md)
 - [One client's bulk `transit/verify` stopped all signing at its gateway](transit-verify-starves-signing.md)
 - [gRPC replies that were left unread were in no account and had no deadline](unread-replies-pass-memory.md)
+- [One client's flood on many streams takes a small coordinator past its `memory`](stream-flood-passes-memory.md)
 - [Vault's `LIST transit/keys` got 503 for ever on an idle gateway with 60,000 keys](vault-list-never-fits.md)
 
 ### Request IDs (`coordinator/call`, `party/requests`)

@@ -2,12 +2,22 @@
 
 **Found by** a model tester, at 0.8.0: 1,800 streams took a coordinator of 192 MiB, on one core, to between 235 and 363.
 
-**Cause.** A heap profile near a peak of 324 MiB had 97 MB of gRPC's frames, 68 of answers for calls that were turned away, and 33 of calls that were taken. The first two share an account of 24 MiB.
+**Cause.** Five things were in memory and on no account (rule 33). Heap profiles near the peak showed each in turn. The last column is the peak of each run once that row too was mended, in MiB; before, it was 238, 327 and 352.
 
-**Mended.** A call that is turned away now keeps 16 bytes in place of a whole answer. One run then peaked at 235 MiB.
+| What | Size | Fix | Peaks |
+|---|---|---|---|
+| Input of a stream that had been refused, until its handler got a core and its status had gone | 86 MB | The meter drops it from the refusal on, and that of a call which was never admitted | 175 to 196 |
+| Calls were made in one array for each batch, and requests in one for each step, so the last to end kept all | 72 and 11 MB | Each is made by itself | 157 to 208 |
+| What evicted streams held already, if the client opens others at once | 95 MB | No stream is evicted while half the room for input is held by such | |
+| Calls that the coordinator still had when their stream had gone | 48 MB | They stay on the account until they are answered | |
+| Batches of answers that were not yet written | 22 MB | They stay on it until they are | 152 to 155 |
 
-**Left.** The frames. Without gRPC's pool, which rounds them up, they still took 104 MB and the peak was 227, so that change was dropped. They may be garbage that a starved collector has yet to free, or input of streams that have been evicted, and so are no longer charged. That was not traced.
+The first attempt had mended a sixth: a call that is turned away keeps 16 bytes in place of a whole answer.
 
-**Test**, expected to fail: `test/open/testdata/campaign/stream-flood-passes-memory.mjs`.
+**A wrong guess.** After the first two rows, we halved the accounts of a small coordinator. The case then peaked at 156 MiB five times, and seemed mended. A client that opened a new stream for each that ended took it to 275. With the last three rows, that client stays under 156 with the accounts at their old size, and the coordinator signs as soon as the flood ends.
 
-State: open
+**Cost.** Two allocations more for each call. The runs read the process's memory; none was under a cgroup's limit.
+
+**Test.** `TestGRPCIsNotGivenInputForACallThatHasEnded`, `TestAnUnansweredCallKeepsNoOtherOfItsBatch`, `TestStreamsThatAreEvictedAndHaveYetToEndHoldABoundedAmount`, `TestCallsStayOnTheAccountOfAStreamThatHasGone` and `TestUnreadAnswersOfStreamsStayOnTheirCallersAccount`, under `internal/node/apiserver`.
+
+State: fixed

@@ -9,11 +9,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"runtime/pprof"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+	"weak"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -157,6 +160,95 @@ func TestUnreadRepliesStayOnTheirCallersAccount(t *testing.T) {
 		// A reply that is never taken is dropped, and the connection's other calls go on.
 		r.until("there was room again", func() bool { return lookUp() == "" })
 	})
+}
+
+// stream opens a SignStream whose greeting is taken, and no more.
+func (s *stalled) stream() (refusal string) {
+	s.begin(pb.Signer_SignStream_FullMethodName)
+	if refusal = s.verdict(); refusal == "" {
+		_ = s.WriteWindowUpdate(s.last, 1000)
+		await[*http2.DataFrame](s)
+	}
+	return refusal
+}
+
+// send waits until the server has done all that it will with a batch.
+func (s *stalled) send(batch *pb.CallBatch) {
+	for part := range slices.Chunk(framed(batch), 16<<10) {
+		_ = s.WriteData(s.last, false, part)
+	}
+	time.Sleep(10 * time.Millisecond)
+}
+
+func TestCallsStayOnTheAccountOfAStreamThatHasGone(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r := rigOf(t, cluster, small)
+		held, s := r.hold(), r.stall()
+		comeAndGo := func() {
+			if s.stream() == "" {
+				s.send(r.batch(1000))
+				_ = s.WriteRSTStream(s.last, http2.ErrCodeCancel)
+			}
+		}
+		for range 30 {
+			comeAndGo()
+		}
+		if n := len(held); n < 5000 || n > 11_000 {
+			t.Fatalf("the coordinator has %d calls, with room for 10,000", n)
+		}
+		for len(held) > 0 {
+			cluster.Serve(<-held)
+		}
+		if comeAndGo(); len(held) != 1000 {
+			t.Errorf("once those are answered, %d more are taken", len(held))
+		}
+	})
+}
+
+func TestUnreadAnswersOfStreamsStayOnTheirCallersAccount(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r := rigOf(t, cluster, small)
+		s := r.stall()
+		_ = s.WriteWindowUpdate(0, 1<<30)
+		invalid := r.batch(1000) // so all are answered in one batch
+		for _, call := range invalid.Calls {
+			call.Key = "?"
+		}
+		taken := func(batch *pb.CallBatch) bool {
+			before := r.Calls.Load()
+			if s.stream() == "" {
+				s.send(batch)
+			}
+			return r.Calls.Load() > before
+		}
+		for range 100 {
+			taken(invalid)
+		}
+		if taken(r.batch(1000)) {
+			t.Error("100,000 unread answers take no room")
+		}
+		for id := uint32(1); id <= s.last; id += 2 {
+			_ = s.WriteRSTStream(id, http2.ErrCodeCancel)
+		}
+		if time.Sleep(10 * time.Millisecond); !taken(r.batch(1000)) {
+			t.Error("they take room once they are gone")
+		}
+	})
+}
+
+func TestAnUnansweredCallKeepsNoOtherOfItsBatch(t *testing.T) {
+	r := newRig(t)
+	held, stream := r.hold(), r.open()
+	r.send(stream, r.batch(2))
+	slow, quick := <-held, <-held
+	freed := weak.Make(quick)
+	r.cluster.Serve(quick)
+	r.answers(stream, 1)
+	r.until("the answered call was freed", func() bool {
+		runtime.GC()
+		return freed.Value() == nil
+	})
+	r.cluster.Serve(slow)
 }
 
 func TestInputIsNotKeptForACallThatHasEnded(t *testing.T) {

@@ -50,6 +50,7 @@ type Control struct {
 	places     admit.Pool
 	reading    admit.Pool // input that has not been decoded
 	hoarders   list.List  // of *pass: the streams that hold some of that, the longest stuck first
+	leaving    int        // input of streams that have been evicted, and have yet to end
 	working    admit.Pool // calls under way, and answers not yet sent
 }
 

@@ -44,6 +44,39 @@ func TestACallersStandbysMakeWayForItsCallsAndNoOneElses(t *testing.T) {
 	}
 }
 
+func TestStreamsThatAreEvictedAndHaveYetToEndHoldABoundedAmount(t *testing.T) {
+	const room, each = 1 << 20, 64 << 10
+	ctl := bareControl(0)
+	ctl.reading.Size = room
+	var holding []*Pass
+	evicted := 0
+	open := func() bool {
+		p := &Pass{control: ctl, conn: new(Conn), owner: ident.Client{1}, evict: func(error) { evicted++ }}
+		taken := p.Read(FreeBytes+each) == nil
+		if taken {
+			holding = append(holding, p)
+		}
+		return taken
+	}
+	for open() {
+		if len(holding)*each > 2*room {
+			t.Fatalf("%d streams hold their input", len(holding))
+		}
+	}
+	for _, p := range holding[:evicted] {
+		p.Close()
+	}
+	if before := evicted; before == 0 || !open() || evicted == before {
+		t.Errorf("%d were evicted, and %d once those had ended", before, evicted-before)
+	}
+	for _, p := range holding {
+		p.Close()
+	}
+	if ctl.leaving != 0 || ctl.reading.Used() != 0 || ctl.hoarders.Len() != 0 {
+		t.Errorf("with none left, %d bytes are charged and %d leaving", ctl.reading.Used(), ctl.leaving)
+	}
+}
+
 func TestAConnectionKeepsOnlyTheRankThatItEarns(t *testing.T) {
 	for name, c := range map[string]struct {
 		streams, calls, earns int32

@@ -36,11 +36,15 @@ type Pass struct {
 	mu               sync.Mutex
 	owner            ident.Client // whose share it takes
 	reading, working holding
-	closed           bool
+	leaving          int // its part of Control's
+	closed, outlasts bool
 }
 
 // holding is what a call needs of one pool.
-type holding struct{ need, taken int }
+type holding struct {
+	need, taken int
+	final       bool // it takes and gives no more as its need changes
+}
 
 type passKey struct{}
 
@@ -107,15 +111,33 @@ func (p *Pass) Read(n int) *refusal.Refusal {
 			return no
 		}
 		stuck.evict(no)
-		stuck.Close()
+		stuck.makeWay()
 	}
 }
 
+// makeWay takes an evicted stream's input off its caller's share. gRPC keeps that until the stream has ended.
+func (p *Pass) makeWay() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.control.mu.Lock()
+	defer p.control.mu.Unlock()
+	p.leaving += p.reading.taken
+	p.control.leaving += p.reading.taken
+	p.dropInput()
+}
+
+func (p *Pass) dropInput() {
+	p.control.reading.Give(p.owner, p.reading.taken)
+	p.reading.taken, p.reading.final = 0, true
+	p.file(true)
+}
+
 // longestStuck returns a stream of the same share that has held its input for longer than this one, or nil.
+// Evictions wait for earlier ones to take effect, or streams that come and go could hold any amount.
 func (ctl *Control) longestStuck(than *Pass) *Pass {
 	ctl.mu.Lock()
 	defer ctl.mu.Unlock()
-	for e := ctl.hoarders.Front(); e != nil && e != than.hoarding; e = e.Next() {
+	for e := ctl.hoarders.Front(); e != nil && e != than.hoarding && ctl.leaving < ctl.reading.Size/2; e = e.Next() {
 		if other := e.Value.(*Pass); other.owner == than.owner {
 			return other
 		}
@@ -125,11 +147,11 @@ func (ctl *Control) longestStuck(than *Pass) *Pass {
 
 // file keeps a stream's place among the hoarders. One that has just consumed input goes last.
 func (p *Pass) file(consumed bool) {
-	if p.hoarding != nil && (consumed || p.closed) {
+	if p.hoarding != nil && consumed {
 		p.control.hoarders.Remove(p.hoarding)
 		p.hoarding = nil
 	}
-	if p.hoarding == nil && p.reading.taken > 0 && !p.closed {
+	if p.hoarding == nil && p.reading.taken > 0 {
 		p.hoarding = p.control.hoarders.PushBack(p)
 	}
 }
@@ -156,7 +178,7 @@ func (p *Pass) Release(read, work int) { _, _ = p.Read(-read), p.Work(-work) }
 func (p *Pass) change(h *holding, pool *admit.Pool, n int) *refusal.Refusal {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if more := max(h.need+n-FreeBytes, 0) - h.taken; more != 0 && !p.closed {
+	if more := max(h.need+n-FreeBytes, 0) - h.taken; more != 0 && !h.final {
 		p.control.mu.Lock()
 		defer p.control.mu.Unlock()
 		spare := 0
@@ -208,14 +230,10 @@ func (p *Pass) Promote(rank int32) *refusal.Refusal {
 		ctl.reading.Give(share, p.reading.taken)
 		return nil
 	}
-	p.giveBack()
+	ctl.reading.Give(p.owner, p.reading.taken)
+	ctl.working.Give(p.owner, p.working.taken)
 	p.owner = share
 	return nil
-}
-
-func (p *Pass) giveBack() {
-	p.control.reading.Give(p.owner, p.reading.taken)
-	p.control.working.Give(p.owner, p.working.taken)
 }
 
 // Close may be called more than once.
@@ -225,13 +243,30 @@ func (p *Pass) Close() {
 	if p.closed {
 		return
 	}
-	p.closed = true
+	p.closed, p.reading.final, p.working.final = true, true, true
 	p.conn.calls.Add(-1)
-	if p.reading.taken+p.working.taken > 0 {
-		p.control.mu.Lock()
-		defer p.control.mu.Unlock()
-		p.giveBack()
-		p.file(false)
+	p.giveBack()
+}
+
+// Outlast says whether the call's work stays on its caller's account though the pass is closed.
+func (p *Pass) Outlast(outlasts bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.outlasts = outlasts
+	p.giveBack()
+}
+
+func (p *Pass) giveBack() {
+	if !p.closed || p.reading.taken+p.working.taken+p.leaving == 0 {
+		return
+	}
+	p.control.mu.Lock()
+	defer p.control.mu.Unlock()
+	p.dropInput()
+	p.control.leaving, p.leaving = p.control.leaving-p.leaving, 0
+	if !p.outlasts {
+		p.control.working.Give(p.owner, p.working.taken)
+		p.working.taken = 0
 	}
 }
 

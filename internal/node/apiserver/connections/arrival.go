@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -45,10 +44,8 @@ type Arrival struct {
 	whole  chan struct{} // closed when its last byte has come
 	leave  func()        // says that its handler has returned
 
-	stream   context.Context // ends when gRPC has only output left to deal with
-	answered atomic.Bool     // its reply has begun
-	dropped  atomic.Bool     // gRPC has been told to reset it
-	due      atomic.Int64    // when its reply must have gone, since origin; zero until its handler returns
+	dropped atomic.Bool  // gRPC has been told to reset it
+	due     atomic.Int64 // when its reply must have gone, since origin; zero until its handler returns
 
 	ready  atomic.Int32 // messages that can be read without waiting
 	ended  atomic.Bool
@@ -58,7 +55,7 @@ type Arrival struct {
 	prefix   [messagePrefix]byte
 	filled   int   // of prefix
 	left     int   // of the message
-	surplus  int   // input that has come since it ended, and that its account does not bear
+	surplus  int   // input that has come since it was refused, or ended
 	messages int32 // whole, and not yet in ready
 }
 
@@ -81,7 +78,7 @@ func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	}
 	open := Public(info.FullMethodName)
 	p, no := m.session.port.admission.Admit(m.session.conn, *cmp.Or(header(info.Header, "authorization"), new(string)), open, rank)
-	a := &Arrival{port: m.session.port, pass: p, stream: ctx, most: pb.MaxRequestBytes + messagePrefix, whole: make(chan struct{}), leave: func() {}}
+	a := &Arrival{port: m.session.port, pass: p, most: pb.MaxRequestBytes + messagePrefix, whole: make(chan struct{}), leave: func() {}}
 	if a.ctx, a.refuse = context.WithCancelCause(ctx); no != nil {
 		a.refuse(no)
 		return context.WithValue(ctx, arrivalKey{}, a), nil
@@ -127,11 +124,6 @@ func (a *Arrival) add(n int) {
 	}
 	if no != nil {
 		a.refuse(no)
-	}
-	if a.stream.Err() != nil && a.answered.Load() {
-		if _, refused := errors.AsType[*refusal.Refusal](context.Cause(a.ctx)); refused || no != nil {
-			a.surplus += n
-		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 )
 
@@ -120,6 +121,9 @@ type Parcel struct {
 	Message proto.Message
 	state   atomic.Int32
 	Wake    func()
+	// Its Pass is given back so much Input and Work once the message has been written.
+	Pass        *admission.Pass
+	Input, Work int
 }
 
 // A parcel's states.
@@ -145,6 +149,7 @@ func (p *Parcel) Put(buffer *[]byte) {
 	if cap(*buffer) <= 8*leastBuffer {
 		parcelBuffers.Put(buffer)
 	}
+	p.Pass.Release(p.Input, p.Work)
 	if p.state.Swap(parcelHome) == parcelMissed {
 		p.Wake()
 	}

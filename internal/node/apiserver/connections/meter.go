@@ -93,14 +93,20 @@ func (m *meter) Read(p []byte) (int, error) {
 // input, and gives the connection's window back.
 const nowhere = 2
 
-// divert readdresses input for a call that has ended, which gRPC would keep while the call's status waits.
+// divert readdresses input for a call that has been refused, or was never admitted. No account bears that, and gRPC
+// would keep it until the call's handler has had a core and its status has gone. A short call is left to end cleanly.
 func (m *meter) divert(h *frameHeader) {
-	if kind, _, id, length := h.parts(); kind == http2.FrameData {
-		if a := m.call(id); a != nil && a.surplus > 0 {
-			binary.BigEndian.PutUint32(h[5:], nowhere)
-			if a.surplus += length; a.surplus > maxSurplus {
-				m.nextLook = time.Time{}
-			}
+	kind, flags, id, length := h.parts()
+	if kind != http2.FrameData || id == 0 {
+		return
+	}
+	a := m.call(id)
+	if a != nil && a.ctx.Err() == nil || a == nil && flags.Has(http2.FlagDataEndStream) {
+		return
+	}
+	if binary.BigEndian.PutUint32(h[5:], nowhere); a != nil {
+		if a.surplus += length; a.surplus > maxSurplus {
+			m.nextLook = time.Time{}
 		}
 	}
 }

@@ -33,7 +33,7 @@ func metered(from io.Reader, random *rand.Rand) (*meter, *Arrival) {
 	m := newMeter(dribble{from: io.MultiReader(bytes.NewReader([]byte(http2.ClientPreface)), from), random: random}, nil)
 	control := admission.New(cluster.Manifest, cluster.Coordinators[0], admission.DefaultLimits, false)
 	p, _ := control.Admit(new(admission.Conn), "", true, admission.AtWork)
-	a := &Arrival{pass: p, stream: context.Background(), most: unlimited, whole: make(chan struct{})}
+	a := &Arrival{pass: p, most: unlimited, whole: make(chan struct{})}
 	a.ctx, a.refuse = context.WithCancelCause(context.Background())
 	m.calls[1] = a
 	_, _ = io.ReadFull(m, make([]byte, len(http2.ClientPreface)))
@@ -86,24 +86,24 @@ func TestMessagesAreCountedOnceTheirLastFrameHasPassed(t *testing.T) {
 	}
 }
 
+// Call 1 has been refused, though its handler has yet to notice, and call 3 was never admitted.
 func TestGRPCIsNotGivenInputForACallThatHasEnded(t *testing.T) {
 	var sent bytes.Buffer
 	for writer := http2.NewFramer(&sent, nil); sent.Len() < 1<<16; {
 		_ = writer.WriteData(1, false, make([]byte, 1000))
+		_ = writer.WriteData(3, false, make([]byte, 1000))
 	}
 	m, a := metered(&sent, rand.New(rand.NewPCG(1, 2)))
 	a.refuse(tooLarge())
-	a.stream = a.ctx
-	a.answered.Store(true)
 	given := 0
 	for reader := http2.NewFramer(nil, m); sent.Len() > 0; {
 		if frame, err := reader.ReadFrame(); err != nil {
 			t.Fatal(err)
-		} else if frame.Header().StreamID == 1 {
+		} else if frame.Header().StreamID != nowhere {
 			given++
 		}
 	}
-	if given > 1 {
+	if given > 0 {
 		t.Errorf("it was given %d frames", given)
 	}
 }

@@ -55,10 +55,6 @@ func (m *meter) Write(whole []byte) (int, error) {
 			m.end(id)
 		case kind == http2.FrameHeaders && flags.Has(http2.FlagHeadersEndStream):
 			m.end(id)
-		case kind == http2.FrameHeaders:
-			if a := m.call(id); a != nil {
-				a.answered.Store(true)
-			}
 		}
 	}
 	return m.Conn.Write(whole)

@@ -109,6 +109,8 @@ func (a *API) SignStream(wire pb.Signer_SignStreamServer) error {
 		s.greeting.Challenge = []byte(rand.Text())
 		s.proofs = credential.NewStream(a.origin, p.Key, s.greeting.Challenge)
 	}
+	s.parcel.Pass = p
+	p.Outlast(true)
 	a.streams.add(s)
 	defer a.streams.remove(s)
 	s.arrival.OnInput(s.parcel.Wake)
@@ -170,6 +172,7 @@ func (s *stream) step() {
 	defer s.turn.Unlock()
 	switch s.queued.Store(false); {
 	case s.done == nil:
+		s.linger()
 		return
 	case s.cut.Load():
 		s.end(s.arrival.Refusal())
@@ -202,6 +205,15 @@ func (s *stream) end(err error) {
 		s.alarm.Stop()
 	}
 	s.done = nil
+	s.linger()
+}
+
+// linger keeps an ended stream's calls on its caller's account for as long as the coordinator has any.
+func (s *stream) linger() {
+	s.mu.Lock()
+	unanswered := s.owedCalls - len(s.rejected) - len(s.ready) - len(s.answered)
+	s.mu.Unlock()
+	s.pass.Outlast(unanswered > 0)
 }
 
 // lasted reports whether a state has, for so long. If not, there is a step by the time that it has.
@@ -294,9 +306,9 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 	if len(ins) > 0 {
 		limited = s.pass.Charge(len(ins))
 	}
-	slab, calls := make([]service.Call, len(ins)), make([]*service.Call, 0, len(ins))
+	calls := make([]*service.Call, 0, len(ins))
 	for i, in := range ins {
-		call := &slab[i]
+		call := new(service.Call) // in one array, the last to be answered would keep all the others, uncharged
 		if no = limited; no == nil {
 			no = s.api.prepare(call, s.pass.Caller, opOf(in), in)
 		}
@@ -497,7 +509,10 @@ func (s *stream) settle(out *outgoing) []*pb.Answer {
 	}
 	s.sent += uint64(len(answers) - n)
 	s.rejected, s.ready = rest(s.rejected, n), rest(s.ready, len(answers)-n)
-	s.pass.Release(crowded*refusedCost, weighed+(len(answers)-crowded)*itemCost)
+	// The batch is charged until it has been written, for a caller may leave it unread.
+	taken := len(answers) - crowded
+	s.parcel.Input, s.parcel.Work = crowded*refusedCost, min(size, weighed)+taken*refusedCost
+	s.pass.Release(0, weighed+taken*itemCost-s.parcel.Work)
 	if s.owedCalls, s.owedBytes = s.owedCalls-len(answers), s.owedBytes-weighed; !s.owes(2) {
 		s.crowded = time.Time{}
 	}
