@@ -204,7 +204,7 @@ func newDriveCmd() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("near", "balancer")
 	attachByLabel(cmd, &d.ByLabel)
 	cmd.MarkFlagsMutuallyExclusive("by-label", "balancer")
-	cmd.Flags().BoolVar(&d.Jobs, "jobs", false, "send JSON batches of jobs; prepare must have been given --postgres")
+	cmd.Flags().BoolVar(&d.Jobs, "jobs", false, "send jobs, in JSON batches or with --api json singly; prepare must have been given --postgres")
 	cmd.MarkFlagsMutuallyExclusive("jobs", "balancer")
 	return cmd
 }

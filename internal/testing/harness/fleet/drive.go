@@ -170,8 +170,8 @@ func (f *Fleet) connect(ctx context.Context, d *Drive) (_ *load.Driver, err erro
 
 func (f *Fleet) useGateways(cfg *load.Config, d *Drive) error {
 	for _, s := range cfg.Workload.Streams {
-		if cmp.Or(s.API, cfg.API) != workload.Batches || s.Client != 1 {
-			return fmt.Errorf("stream %q cannot go by label or as jobs, which takes client 1 and no API of its own", s.Name)
+		if api := cmp.Or(s.API, cfg.API); api == workload.SDK || api == workload.GRPC || s.Client != 1 {
+			return fmt.Errorf("stream %q cannot go by label or as jobs, which takes client 1, and JSON or no API of its own", s.Name)
 		}
 	}
 	user, userErr := load.LoadClient(f.layout().ManifestPath(), f.layout().ClientPath(), f.tls)
