@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -14,8 +15,9 @@ import (
 )
 
 const (
-	// All the dealings of all runs may wait on one link at once, and must fit.
+	// All the dealings of all runs may wait on every link at once, and must fit. That takes ampleMemory.
 	bytesAtOnce     = 20 << 20
+	ampleMemory     = 1 << 30
 	runsAtOnce      = wire.KeyRunQuota / 2
 	maxQueued       = 4096
 	maxQueuedLabels = 256 * dkg.MaxKeys
@@ -76,6 +78,13 @@ type creation struct {
 	replies []*wire.RunReply
 	own     bool // it has dealings, and is not finishing another's transcript
 	drawn   bool // it was offered keys from a set of spares
+}
+
+// Fit sizes the making of keys to the process's memory. It always leaves room for the largest run, and for the largest import to wait.
+func (d *Desk) Fit(memory int64) {
+	part := min(float64(cmp.Or(memory, ampleMemory))/ampleMemory, 1)
+	d.keysAtOnce = max(int(part*bytesAtOnce)/(d.cluster.Parties*dkg.BytesPerKey(d.cluster)), dkg.MaxKeys)
+	d.ordering.Size = int(max(part, 0.5) * maxQueuedLabels)
 }
 
 // Create returns a key for each label, making those that do not exist.
@@ -153,9 +162,8 @@ func (d *Desk) due() int {
 }
 
 func (d *Desk) dispatch() {
-	keysAtOnce := bytesAtOnce / (d.cluster.Parties * dkg.BytesPerKey(d.cluster))
 	for len(d.running) < runsAtOnce {
-		first, room := d.due(), keysAtOnce-d.keysInFlight()
+		first, room := d.due(), d.keysAtOnce-d.keysInFlight()
 		if first < 0 || len(d.queued[first].request.Labels) > room {
 			return
 		}

@@ -40,6 +40,7 @@ type Desk struct {
 
 	queued      []*order
 	running     []*creation
+	keysAtOnce  int
 	spares      []*spareSet // oldest first
 	sparesAfter time.Duration
 	polls       ask.Book[*poll]
@@ -53,11 +54,12 @@ type Desk struct {
 func New(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
 	d := &Desk{
 		host: h, manifest: m, cluster: m.Cluster(), cell: cell, polls: ask.Book[*poll]{},
-		Clients: admit.Roll{}, Facts: new(facts.Memo), ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
+		Clients: admit.Roll{}, Facts: new(facts.Memo), asking: admit.Pool{Size: maxPolls},
 	}
 	d.Alive, d.unasked = d.linked, map[ident.Key]*Search{}
 	d.Lowest = func() ident.Cell { return m.Cells[0].Number }
 	d.debts, d.began = map[ident.Peer]*debt{}, h.Now()
+	d.Fit(ampleMemory)
 	return d
 }
 

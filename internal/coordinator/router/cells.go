@@ -128,7 +128,7 @@ func (r *Router) startCell(number ident.Cell, standby bool) *cell {
 	c := &cell{Station: r.cfg.Open(self, r.manifest), number: number, standby: standby}
 	c.Step(func() {
 		c.machine = coordinator.New(c.Station, coordinator.Config{
-			Manifest: r.manifest, Self: self, Standby: standby, AskLowest: r.askLowest(c), Facts: r.cfg.Note.Memo(),
+			Manifest: r.manifest, Self: self, Standby: standby, AskLowest: r.askLowest(c), Facts: r.cfg.Note.Memo(), Memory: r.cfg.Memory,
 		})
 	})
 	c.fitness = c.machine

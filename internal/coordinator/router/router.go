@@ -55,6 +55,8 @@ type Config struct {
 	Refused *service.Tally
 	// Note, if not nil, keeps what the coordinator has seen across its restarts.
 	Note *seen.Note
+	// Memory is as in [coordinator.Config].
+	Memory int64
 }
 
 // Router implements service.Signer over all cells. It serves once it has adopted a manifest.

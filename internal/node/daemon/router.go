@@ -17,7 +17,7 @@ func newRouter(cfg *config.Coordinator, number uint16, credentials *transport.Cr
 	open := func(self ident.Peer, m *manifest.Manifest) router.Station {
 		return cellStation{newStation(self, credentials, m, &cfg.Node, log)}
 	}
-	return router.NewEpochs(router.Config{Number: number, Home: cfg.Cell, Open: open, Log: log, Refused: refused, Note: note})
+	return router.NewEpochs(router.Config{Number: number, Home: cfg.Cell, Open: open, Log: log, Refused: refused, Note: note, Memory: int64(cfg.Memory)})
 }
 
 // cellStation implements router.Station.
