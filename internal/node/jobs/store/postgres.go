@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -308,6 +309,24 @@ func elementsOf(array []byte) (elements [][]byte) {
 	return elements
 }
 
+// leastPage is worth a transaction's fixed cost.
+const leastPage = 32
+
+// prunePage is how many jobs a prune takes at once. Every gateway's commit waits for the log that those have made, and in a large
+// table each makes several pages of it. So a page may take only commitGap longer than the quickest, which shows the server's distance.
+type prunePage struct {
+	rows     int
+	quickest time.Duration
+}
+
+func (p *prunePage) took(d time.Duration) {
+	if p.quickest = min(p.quickest, d); d-p.quickest > commitGap {
+		p.rows = max(p.rows/2, leastPage)
+	} else {
+		p.rows = min(p.rows+leastPage, rowsInTransaction)
+	}
+}
+
 // prune first reads the few open jobs, by name, and then only the old ended ones, by time. Only to forget does it read every name.
 func (p *postgres) prune(ctx context.Context, namespace string, age time.Duration, forget bool) (total int, _ error) {
 	row, err := p.administer(ctx, `SELECT `+clock)
@@ -341,8 +360,11 @@ bare_twins AS (UPDATE ` + table + ` SET (key, path, checksum) = ('', '', '') WHE
 SELECT %[6]s, (SELECT count(*) FROM gone) + (SELECT count(*) FROM bare) FROM page`
 	goes := fmt.Sprintf(`(%t OR substr(name, 1, 1) = %s)`, forget, literal(ContentMark))
 	for _, s := range passes {
+		page := prunePage{rows: leastPage, quickest: math.MaxInt64}
 		for {
-			row, err := p.administer(ctx, fmt.Sprintf(statement, s.rows+" AND "+old, fmt.Sprintf(s.from, s.last), rowsInTransaction, goes, literal(namespace), s.next))
+			began := time.Now()
+			row, err := p.administer(ctx, fmt.Sprintf(statement, s.rows+" AND "+old, fmt.Sprintf(s.from, s.last), page.rows, goes, literal(namespace), s.next))
+			page.took(time.Since(began))
 			if err != nil {
 				return total, err
 			}
