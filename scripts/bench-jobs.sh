@@ -43,9 +43,11 @@ address="host=$dir user=bench dbname=postgres"
 "$oncesig" jobs init --postgres "$address" >/dev/null
 if [ "${ROWS:-0}" != 0 ]; then
 	for part in $(seq 8); do
-		ask "INSERT INTO oncesig_gateway_jobs (kind, written, namespace, name, digest, key, path, request_id, outcome)
+		ask "WITH ended AS (INSERT INTO oncesig_gateway_jobs (kind, written, namespace, name, digest, key, path, request_id, outcome)
 SELECT 'ended', now() - interval '30 days' + n * interval '1 ms', 'dev', left(encode(sha256(int8send(n)), 'hex'), 36)::bytea, sha256(int8send(n)),
-	sha256(int4send(exp(random() * ln(60000))::int)), '', repeat('i', 84)::bytea, sha512(int8send(n)) FROM generate_series($part::bigint, $ROWS, 8) AS n" &
+	sha256(int4send(exp(random() * ln(60000))::int)), '', repeat('i', 84)::bytea, sha512(int8send(n)) FROM generate_series($part::bigint, $ROWS, 8) AS n
+	RETURNING written, namespace, name, key)
+INSERT INTO oncesig_gateway_jobs (kind, checksum, written, namespace, name, key) SELECT 'twin', '+', * FROM ended" &
 	done
 	wait
 	ask "VACUUM ANALYZE"

@@ -10,3 +10,4 @@ Past its limit, does the system refuse promptly, stay within its memory, lose no
 | Ten million cold keys | The same, so that each party has a disk and a cache of its own |
 | 300 gateways; jobs through 30; twenty million rows beside a prune | Seven 4-core signers, five machines of gateways, a primary, a standby, and one for the load |
 | `three-cells-500k` | 21 signers, 21 coordinators, and the load's machines |
+| `machines-lose-power` | Seven 4-core machines in three sites, and one for the load at each |

@@ -257,3 +257,20 @@ func TestAPruneLeavesTheJobsThatComeOfAgeMeanwhile(t *testing.T) {
 		t.Errorf("it pruned %d jobs, in %d transactions: %v", pruned, later.Load(), err)
 	}
 }
+
+// A trigger stands for the pages of log that each job makes in a large table, behind which every gateway's commit waits.
+func TestAPruneTakesFewJobsAtOnceWhereEachIsCostly(t *testing.T) {
+	t.Parallel()
+	const jobs = 1100
+	d := startPostgres(t)
+	s := d.makeStore(postgresPort)
+	s.race("old", jobs, false)
+	d.execute("CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(0.002); RETURN NEW; END $$",
+		"CREATE TRIGGER costly BEFORE UPDATE ON oncesig_gateway_jobs_twins FOR EACH ROW EXECUTE FUNCTION dawdle()")
+	pruned, err := store.Prune(t.Context(), s.cfg, "ours", 0, false)
+	var most int
+	d.must(d.admin().QueryRow("SELECT count(*) FROM oncesig_gateway_jobs_ended WHERE checksum = 'pruned' GROUP BY xmin::text ORDER BY 1 DESC").Scan(&most))
+	if pruned != jobs || most > 200 || err != nil {
+		t.Errorf("it pruned %d jobs, up to %d in a transaction: %v", pruned, most, err)
+	}
+}

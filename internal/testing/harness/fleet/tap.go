@@ -162,10 +162,8 @@ func (t *Tap) measure(ctx context.Context) error {
 		case <-time.After(time.Until(time.Now().Truncate(meter.Interval).Add(meter.Interval))):
 		}
 		line, _ := json.Marshal(Moment{meter.ReadHost(t.host.Name), t.read(ctx)}) // it has only plain fields
-		// After a torn line, the next starts afresh.
-		if _, err := file.Write(append([]byte("\n"), line...)); err != nil {
-			return err
-		}
+		// A full disk costs only readings, since the nodes would end with the tap. After a torn line, the next starts afresh.
+		_, _ = file.Write(append([]byte("\n"), line...))
 	}
 }
 
