@@ -80,11 +80,11 @@ type creation struct {
 	drawn   bool // it was offered keys from a set of spares
 }
 
-// Fit sizes the making of keys to the process's memory. It always leaves room for the largest run, and for the largest import to wait.
+// Fit sizes the making of keys to the process's memory. It always leaves room for the largest run.
 func (d *Desk) Fit(memory int64) {
 	part := min(float64(cmp.Or(memory, ampleMemory))/ampleMemory, 1)
 	d.keysAtOnce = max(int(part*bytesAtOnce)/(d.cluster.Parties*dkg.BytesPerKey(d.cluster)), dkg.MaxKeys)
-	d.ordering.Size = int(max(part, 0.5) * maxQueuedLabels)
+	d.ordering.Size = int(part * maxQueuedLabels)
 }
 
 // Create returns a key for each label, making those that do not exist.

@@ -48,18 +48,12 @@ func TestKeysAreMadeWithinTheCoordinatorsMemory(t *testing.T) {
 	}
 }
 
-func TestTheLeastMemoryHasRoomForTheLargestImport(t *testing.T) {
-	d, r := deskWithin(t, 192<<20, ident.MaxParties-1, ident.MaxParties), largestOrder(0)
-	r.Import = &service.Import{Lots: make([]ident.Digest, service.MaxLots)}
-	for i := range r.Labels {
-		r.Import.Keys = append(r.Import.Keys, ident.Key{byte(i), byte(i >> 8)})
+func TestTheLeastMemoryHasRoomForTheLargestRun(t *testing.T) {
+	d := deskWithin(t, 192<<20, ident.MaxParties-1, ident.MaxParties)
+	for call := range 16 { // as the SDK makes at once
+		d.Create(largestOrder(call), service.Approval{Unproven: true}, func(_ service.Created, refusal *service.Refusal) { t.Error(refusal) })
 	}
-	for holder := range dkg.MaxHolders {
-		r.Import.Holders = append(r.Import.Holders, fmt.Sprint(holder))
-		r.Import.Dealings = append(r.Import.Dealings, make([]byte, (len(r.Labels)+2)*dkg.BytesPerKey(d.cluster)))
-	}
-	d.Create(r, service.Approval{Unproven: true}, func(_ service.Created, refusal *service.Refusal) { t.Error(refusal) })
 	if len(d.running) != 1 {
-		t.Error("it has not begun")
+		t.Errorf("%d runs have begun", len(d.running))
 	}
 }
