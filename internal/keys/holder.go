@@ -459,6 +459,7 @@ func (k *Holder) tick() {
 	k.succession.Tick()
 	k.copier.Tick()
 	k.reviewShown()
+	k.reviewRestore()
 	k.watchLosses()
 	k.watchRoom()
 }

@@ -2,7 +2,6 @@ package keys
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/keys/succession"
 	"keelway.example/oncesig/internal/peers/facts"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -46,12 +46,13 @@ type shown struct {
 	checkAt       time.Duration
 	short, proven [wire.TallyKinds]bool
 	lostFreezes   bool // was ever proven
+	predates      bool // its note is from before any unchecked restore
 }
 
 // Tallies is the party's own. It is a step.
 func (k *Holder) Tallies() wire.Tallies {
 	all := wire.Tallies{k.tally(wire.OfKeys, k.RecordedRuns(), k.store.RecordedKeys(), k.LastRun())}
-	if k.store.Marked(store.RestoreUnchecked) { // so that any which a coordinator shows it is from before
+	if k.copier.Doubts() { // so that any which a coordinator shows it is from before
 		all[0] = wire.Tally{Of: wire.OfKeys, Cell: k.cfg.Self.Cell, Party: k.cfg.Self.Party}
 	}
 	if f := k.freezes(); f.Synced && f.Weight > 0 {
@@ -171,9 +172,8 @@ func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 			}
 		}
 		s.lostFreezes = s.lostFreezes || s.proven[wire.OfFreezes]
-		if slices.ContainsFunc(noted.Tallies, k.predatesRestore) && s.proven[wire.OfKeys] == s.short[wire.OfKeys] {
-			k.store.Unmark(store.RestoreUnchecked)
-		}
+		s.predates = slices.ContainsFunc(noted.Tallies, k.predatesRestore) && s.proven[wire.OfKeys] == s.short[wire.OfKeys]
+		k.reviewRestore()
 		answer(a)
 	})
 }
@@ -183,10 +183,24 @@ func (k *Holder) predatesRestore(t wire.Tally) bool {
 	return t.Of == wire.OfKeys && t.Party == k.cfg.Self.Party && k.epochOf(t) == k.revision && (t.Cell == k.cfg.Self.Cell || k.revision.Cell(t.Cell) == nil)
 }
 
+// reviewRestore ends the doubt about a restore. A note lacks the keys that were made while its coordinator
+// was away, so it takes the notes of all, unless a party that has kept its keys agrees with one.
+func (k *Holder) reviewRestore() {
+	if !k.store.Marked(store.RestoreUnchecked) {
+		return
+	}
+	unseen := slices.DeleteFunc(slices.Clone(k.revision.Coordinators), func(c manifest.Card) bool {
+		return slices.ContainsFunc(k.shown, func(s *shown) bool { return s.predates && s.by.Coordinator == c.Number })
+	})
+	if len(unseen) < len(k.revision.Coordinators) && (len(unseen) == 0 || k.copier.Vouched()) {
+		k.store.Unmark(store.RestoreUnchecked)
+	}
+}
+
 // mayDeal is an error while labels that have keys may seem free.
 func (k *Holder) mayDeal() error {
-	if k.store.Marked(store.RestoreUnchecked) {
-		return errors.New("no coordinator's note says whether the backup that it or its replica was restored from is the latest; at this party, restore with --keys (docs/operate/backup.md#restore)")
+	if k.copier.Doubts() {
+		return succession.ErrUnchecked
 	}
 	return k.forgotten(wire.OfKeys)
 }

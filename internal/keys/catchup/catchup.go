@@ -106,10 +106,10 @@ type Copier struct {
 	refilled  bool // it has copied all from a twin that is whole
 	waiting   bool // it has copied all from a whole peer, but one of the two has a lock
 	relaying  bool // it has copied all from a restored twin, and says so to its peers
-	doubted   bool // it has taken on the doubt about that restore
+	doubted   bool // it has held the doubt about a restore at first hand
 	newcomer  bool // it started with no keys, and has not been usable since
 	rebuilt   bool // it began without every key, and has not yet been whole with every run settled
-	noting    bool // the mark that says so is being written
+	noting    bool // a mark is being written
 	examining bool // it is reading transcripts, to see which are imports
 
 	weigh        func(*store.Run, func())
@@ -157,6 +157,7 @@ type news struct {
 	rebuilding, filled, ready  bool
 	restored, refilled, whole  bool
 	full, waiting, informed    bool
+	doubts                     bool
 }
 
 // acquaintance is how far the party has caught up with any incarnation of a peer.
@@ -307,7 +308,7 @@ func (c *Copier) Receive(from ident.Peer, m wire.Message) {
 
 func (c *Copier) news() news {
 	return news{c.store.Version(), c.manifest.Revision, c.offeredWhole(),
-		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled, c.Whole(), c.full(), c.waiting, c.Informed()}
+		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled, c.Whole(), c.full(), c.waiting, c.Informed(), c.Doubts()}
 }
 
 // catalog is a page of the party's catalog, with its present state.
@@ -318,8 +319,8 @@ func (c *Copier) catalog(l store.Listing) *wire.Catalog {
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Full: c.full(), Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(), Whole: c.Whole(),
 		Founder: c.founding(), Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.store.Total(), Tied: c.store.Tied(),
-		Unchecked: c.store.Marked(store.RestoreUnchecked),
-		Stable:    c.store.Bookmark(), Locked: c.store.Locked(), Locks: c.store.LocksDigest(), Waiting: c.waiting, Informed: c.Informed(),
+		Unchecked: c.store.Marked(store.RestoreUnchecked), Doubts: c.Doubts(),
+		Stable: c.store.Bookmark(), Locked: c.store.Locked(), Locks: c.store.LocksDigest(), Waiting: c.waiting, Informed: c.Informed(),
 	}}
 	for _, lot := range l.Lots {
 		m.Entries = append(m.Entries, lot.CatalogEntry)
@@ -489,7 +490,7 @@ func (s *source) query(echo wire.Ticket) *wire.CatalogQuery {
 
 func (c *Copier) expectsNews(s *source) bool {
 	_, keyCell := c.manifest.KeyCell(c.self.Cell)
-	return !c.filled || keyCell && !c.Whole() || s.state != nil && (s.state.Rebuilding || !c.isTwin(s) && !c.Informed()) ||
+	return !c.filled || c.Doubts() || keyCell && !c.Whole() || s.state != nil && (s.state.Rebuilding || s.state.Doubts || !c.isTwin(s) && !c.Informed()) ||
 		c.isTwin(s) && s.state != nil && s.state.Revision < c.manifest.Revision && c.manifest.Cell(s.peer.Cell) != nil ||
 		slices.ContainsFunc(c.store.Unsettled(), func(r *store.Run) bool { return r.Standing() == store.Unconfirmed })
 }

@@ -40,11 +40,12 @@ func (c *Copier) reviewWhole() {
 		}
 	}
 	since, is := c.manifest.KeyCell(c.self.Cell)
+	unbroken := is && c.store.WholeAt() >= max(since, 1)
+	c.reviewUnchecked(!unbroken && !c.Whole())
 	c.reviewRebuilt()
-	c.reviewUnchecked()
 	c.waiting = false
 	may := is && !c.noting && !c.store.Marked(store.RestoreUnfinished)
-	if may && c.store.WholeAt() < c.manifest.Revision && (c.store.WholeAt() >= max(since, 1) || c.founded() || c.copiedAll(since)) {
+	if may && c.store.WholeAt() < c.manifest.Revision && (unbroken || c.founded() || c.copiedAll(since)) {
 		c.store.SetWhole(c.manifest.Revision)
 	}
 	if may && c.store.WholeAt() < c.manifest.Revision && c.store.Overfull() {
@@ -66,32 +67,18 @@ func (c *Copier) reviewRebuilt() {
 		c.rebuilt = false
 		c.store.Unmark(store.Rebuilt)
 	case !c.store.Marked(store.Rebuilt) && c.anyUnconfirmed(func(r *store.Run) bool { return !r.Claimed() && !r.Own }):
-		c.noting = true
-		c.store.Mark(store.Rebuilt, func(err error) {
-			if c.noting = false; err != nil {
-				c.host.Log().Warn("cannot write a mark; after a restart, listings may leave out a key until every party is up", "file", string(store.Rebuilt), "err", err)
-			}
-		})
+		c.note(store.Rebuilt, "after a restart, listings may leave out a key until every party is up")
 	}
 }
 
-// reviewUnchecked passes the doubt about a restore from any other cell to the one that makes keys, since only that one is sure to be
-// shown its own tallies. It takes the doubt before it has copied any, so that it signs for none that a new note could show it again.
-func (c *Copier) reviewUnchecked() {
-	doubts := func(s *source) bool {
-		return c.isTwin(s) && s.state != nil && s.state.Unchecked && c.manifest.Cell(s.peer.Cell) != nil
-	}
-	switch marked := c.store.Marked(store.RestoreUnchecked); {
-	case marked && !c.Makes() && c.twinIn(c.Maker(), c.wholeNow):
-		c.store.Unmark(store.RestoreUnchecked)
-	case !marked && !c.doubted && c.Makes() && c.store.WholeAt() == 0 && slices.ContainsFunc(c.sources, doubts):
-		c.doubted, c.noting = true, true
-		c.store.Mark(store.RestoreUnchecked, func(err error) {
-			if c.noting = false; err != nil {
-				c.host.Log().Warn("cannot write a mark; restart no party of this cell until keys can be made", "file", string(store.RestoreUnchecked), "err", err)
-			}
-		})
-	}
+// note makes a mark that must be on disk before the party is whole.
+func (c *Copier) note(m store.Mark, orElse string) {
+	c.noting = true
+	c.store.Mark(m, func(err error) {
+		if c.noting = false; err != nil {
+			c.host.Log().Warn("cannot write a mark; "+orElse, "file", string(m), "err", err)
+		}
+	})
 }
 
 // restoreServed reports whether others no longer need the word of a restore. A party outside the cell that

@@ -24,6 +24,8 @@ const (
 	RestoreUnfinished Mark = "keys/restore-unfinished"
 	// RestoreUnchecked says that nothing has shown the restored backup to be the latest, so newer labels may seem free.
 	RestoreUnchecked Mark = "keys/restore-unchecked"
+	// CopiedUnchecked is the party's own note that it has only the word of such a party, perhaps through others, for having every key.
+	CopiedUnchecked Mark = RestoreUnchecked + "-copy"
 	// Rebuilt is the party's own note that it has copied unconfirmed runs which a disk that it lost may have confirmed.
 	Rebuilt Mark = "keys/rebuilt"
 	// Refilling is its own note that its runs with no revision are copies, and not all that an older release had.
@@ -39,7 +41,7 @@ const SuccessorFile = "keys/succession/successor"
 func (m Mark) Put(d host.Disk) error { return d.Replace(string(m), nil) }
 
 func (st *Store) loadMarks() {
-	for _, m := range []Mark{FirstStart, Restored, RestoreUnfinished, RestoreUnchecked, Rebuilt, Refilling, PassedOver} {
+	for _, m := range []Mark{FirstStart, Restored, RestoreUnfinished, RestoreUnchecked, CopiedUnchecked, Rebuilt, Refilling, PassedOver} {
 		_, err := st.Files.disk.Read(string(m))
 		st.marks[m] = err == nil
 	}
@@ -78,7 +80,7 @@ func (st *Store) Keep(name string, data []byte) { st.kept[name] = data }
 // keptFiles is those, and the marks that hold the party back.
 func (st *Store) keptFiles() map[string][]byte {
 	files := maps.Clone(st.kept)
-	for _, m := range []Mark{RestoreUnfinished, RestoreUnchecked, Rebuilt, Refilling, PassedOver} {
+	for _, m := range []Mark{RestoreUnfinished, RestoreUnchecked, CopiedUnchecked, Rebuilt, Refilling, PassedOver} {
 		if st.marks[m] {
 			files[string(m)] = nil
 		}

@@ -17,9 +17,9 @@
 //   - keys/restore-unfinished (no version): nothing; it says that the last restore failed, and one
 //     that succeeds deletes it. If lost or damaged: the party takes its peers' word that no key is
 //     missing.
-//   - keys/restore-unchecked (no version): nothing; it says that a restore had no list of keys, and is
-//     deleted once a coordinator shows a note from before. If lost or damaged: a label that is newer
-//     than the backup may get a second key.
+//   - keys/restore-unchecked, keys/restore-unchecked-copy (no version): nothing; they say that a restore here,
+//     or where the keys were copied from, had no list of keys, and are deleted once the coordinators show notes
+//     from before. If lost or damaged: a label that is newer than the backup may get a second key.
 //   - keys/rebuilt (no version): nothing; it says that a party on a new disk has copied keys that are
 //     not yet confirmed, and is deleted once they are. If lost or damaged: a listing may leave those
 //     keys out until all seven are up.

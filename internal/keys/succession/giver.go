@@ -27,6 +27,10 @@ var (
 	errUncarried = errors.New("the new parties have yet to take all its freezes")
 )
 
+// ErrUnchecked stops the making of keys and a handover, since either could give a label a second key.
+var ErrUnchecked = errors.New("not every coordinator has a note that says whether a restored backup is the latest; " +
+	"start them all, or in the lowest cell restore with --keys (docs/operate/backup.md#restore)")
+
 // giver is an old party's side of a handover (rules 21, 22 and 24).
 type giver struct {
 	disk                 host.Disk
@@ -126,6 +130,8 @@ func (p *Party) forSuccessor(text []byte, reply create.Responder, then func(*dkg
 		reply.Refuse(wire.KeyLater, fmt.Errorf("its twin in cell %d has not heard of the successor; start it, or remove that cell", p.Manifest.Cells[1].Number))
 	case p.Copier.HasAll() != nil:
 		reply.Refuse(wire.KeyLater, p.Copier.HasAll())
+	case p.Copier.Doubts():
+		reply.Refuse(wire.KeyLater, ErrUnchecked)
 	case unsure != nil:
 		reply.Refuse(wire.KeyLater, unsure)
 	default:
@@ -175,6 +181,10 @@ func (p *Party) declare(from ident.Peer, m *wire.Will, reply replier) {
 		if unheard := p.unheard() &^ m.Gone; unheard != 0 {
 			create.Responder(refuse).Refuse(wire.KeyLater, fmt.Errorf("it has not caught up with parties %v, which may have keys or freezes that the rest have lost; "+
 				"start them, or name those that are lost for good with --gone", unheard))
+			return
+		}
+		if p.Copier.Doubters()&^m.Gone != 0 { // this party's own disk may be an old one
+			create.Responder(refuse).Refuse(wire.KeyLater, ErrUnchecked)
 			return
 		}
 		p.MayLeave(from, m.Noted, func(err error) {

@@ -259,6 +259,7 @@ type KeyState struct {
 	Restored bool // its operator has restored a whole backup to it
 	// Unchecked says that nothing has shown that backup to be the latest.
 	Unchecked bool
+	Doubts    bool // that is so, or it has copied its keys from one that doubts
 	Refilled  bool // it has copied all from a twin that is whole
 	Locked    bool // it has stored a run that it does not list, for want of the certificate
 	Waiting   bool // it would be whole but for such a run
@@ -302,6 +303,7 @@ func (s *KeyState) fields(c *codec.Codec) {
 	c.Bool(&s.Founder)
 	c.Bool(&s.Restored)
 	c.Bool(&s.Unchecked)
+	c.Bool(&s.Doubts)
 	c.Bool(&s.Refilled)
 	if c.Bool(&s.Locked); s.Locked {
 		c.Fixed(s.Locks[:])

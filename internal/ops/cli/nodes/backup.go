@@ -92,7 +92,7 @@ func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (
 	switch {
 	case err != nil:
 	case known != nil:
-		err = d.Erase(string(store.RestoreUnchecked))
+		err = errors.Join(d.Erase(string(store.RestoreUnchecked)), d.Erase(string(store.CopiedUnchecked)))
 	default:
 		err = store.RestoreUnchecked.Put(d)
 	}
