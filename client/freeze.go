@@ -27,7 +27,7 @@ type Target struct {
 const (
 	// freezesAtOnce keeps within what a party allows one coordinator.
 	freezesAtOnce = 4
-	// fewHalves are sent even after the timeout, so that a few unknown keys stop no other.
+	// fewHalves are sent even after the timeout, so that a few unknown keys stop no other if the refusal does not name them.
 	fewHalves = 16
 	// freezeTry is how long a coordinator gets to read a batch's states and change them.
 	freezeTry = 2*service.FreezePatience + time.Second
@@ -185,10 +185,10 @@ func eachQuery[Reply any](ctx context.Context, c *Client, group string, targets 
 				} else if !errors.Is(err, ErrRetry) {
 					final = cmp.Or(final, err)
 				}
-				// The refusal does not say which key, so the others are found by halving.
-				if mixed && (unknown || strings.Contains(fmt.Sprint(err), service.LacksKey)) && (len(unsent) < fewHalves || !expired(retrying)) {
-					add(some[:len(some)/2])
-					add(some[len(some)/2:])
+				parts, told := service.Apart(some, err)
+				if mixed && (unknown || strings.Contains(fmt.Sprint(err), service.LacksKey)) && (told || len(unsent) < fewHalves || !expired(retrying)) {
+					add(parts[0])
+					add(parts[1])
 				} else if errors.Is(err, ErrRetry) {
 					left, again = append(left, had[i]), cmp.Or(again, err)
 				}
@@ -271,7 +271,7 @@ func inLivingEpochs[Reply any](c *Client, begin func(*line.Identity) batchTry[Re
 			}
 			if reply, no := earlier[i](ctx, api); no == nil {
 				return reply, nil
-			} else if errors.Is(line.Explain("", no), ErrRetry) && strings.Contains(no.Error(), service.LacksKey) {
+			} else if errors.Is(line.Explain("", no), ErrRetry) && strings.Contains(no.Error(), service.LacksKey) && service.LackingIn(err) == "" {
 				err = no
 			}
 		}

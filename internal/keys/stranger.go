@@ -1,37 +1,38 @@
 package keys
 
 import (
+	"math/big"
+	"slices"
+
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Stranger passes done one of the keys that the party does not hold in the group, or nil,
-// and whether it is sure that the group has no such key. It is a step.
-func (k *Holder) Stranger(group string, ids []ident.Key, done func(key *ident.Key, sure bool)) {
-	k.stranger(group, ids, false, func(key *ident.Key, sure bool) {
+// Strangers passes done a bit for each of the keys that the party does not hold in the group,
+// and whether it is sure that the group lacks the first of those. It is a step.
+func (k *Holder) Strangers(group string, ids []ident.Key, done func(lacked *big.Int, sure bool)) {
+	k.strangers(group, ids, false, func(lacked *big.Int, sure bool) {
 		if sure {
-			done(key, true)
+			done(lacked, true)
 			return
 		}
 		k.copier.Missed()
-		k.copier.Assure(func(a wire.Assurance) { k.stranger(group, ids, k.unlessForgotten(a) == wire.Certain, done) })
+		k.copier.Assure(func(a wire.Assurance) { k.strangers(group, ids, k.unlessForgotten(a) == wire.Certain, done) })
 	})
 }
 
-// stranger is Stranger, given whether the party is sure of having every key.
-func (k *Holder) stranger(group string, ids []ident.Key, sure bool, done func(key *ident.Key, sure bool)) {
+// strangers is Strangers, given whether the party is sure of having every key.
+func (k *Holder) strangers(group string, ids []ident.Key, certain bool, done func(lacked *big.Int, sure bool)) {
 	k.store.Look(store.Query{Keys: ids}, func(v *store.View, err error) {
-		for i := range ids {
+		lacked, sure := new(big.Int), true
+		for i, id := range slices.Backward(ids) {
 			if err != nil {
-				done(&ids[i], false)
-				return
-			}
-			if s := v.Find(ids[i]); s == nil || s.Group() != group {
-				done(&ids[i], s != nil || sure)
-				return
+				lacked, sure = lacked.SetBit(lacked, i, 1), false
+			} else if s := v.Find(id); s == nil || s.Group() != group {
+				lacked, sure = lacked.SetBit(lacked, i, 1), s != nil || certain
 			}
 		}
-		done(nil, true)
+		done(lacked, sure)
 	})
 }

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/testing/memdisk"
 )
 
 const uncheckedAdvice = "restore with --keys"

@@ -14,7 +14,7 @@ import (
 func (p *Party) openFreezes(d host.Disk, box *seal.Box) {
 	p.freezes = freezes.Open(freezes.Config{
 		Host: p.host, Binding: p.cfg.Manifest.Binding, Disk: d, Box: box, Self: p.self, Cluster: p.cluster, Secret: p.cfg.Secret, Memory: p.cfg.Tuning.FreezesMemory,
-		Gate: p.trustedGate, Succeeded: p.keys.Succeeded, Stranger: p.keys.Stranger, Audit: p.journal.Record, Announce: p.policies.SetFreezes,
+		Gate: p.trustedGate, Succeeded: p.keys.Succeeded, Strangers: p.keys.Strangers, Audit: p.journal.Record, Announce: p.policies.SetFreezes,
 		Damaged: p.space.Report, Cramped: p.space.FreezesCramped, Linked: p.policies.Parties, SyncedRevision: p.syncedRevision, Unfilled: p.unfilled,
 		TwinWholeAt: p.keys.TwinWholeAt, Lost: p.lostFreezes,
 		Revision:   func() *manifest.Manifest { return p.policies.History().Latest() },

@@ -4,6 +4,7 @@ package freezing
 import (
 	"cmp"
 	"fmt"
+	"math/big"
 	"strings"
 	"time"
 
@@ -68,6 +69,7 @@ type poll struct {
 	grace time.Duration
 	done  func(*service.Refusal)
 
+	targets  int // whose keys a party must have
 	heard    ident.PartySet
 	agreed   ident.PartySet // those that did not refuse
 	refusals [ident.MaxParties + 1]*wire.FreezeReply
@@ -80,6 +82,7 @@ func (d *Desk) Read(q *freeze.Query, call *Call, done func(service.Shown, *servi
 	var last service.Shown
 	var reasons [ident.MaxParties + 1][]string
 	d.start(wire.FreezeCall{Step: wire.FreezeRead, Request: codec.Append(nil, q.Fields)}, call, &poll{
+		targets: len(q.Targets),
 		hear: func(p ident.Party, m *wire.FreezeReply) bool {
 			digest := m.States.Digest(d.epoch.Cluster().ID, q)
 			last = service.Shown{States: m.States, By: said[digest].By, Clocks: append(said[digest].Clocks, time.UnixMilli(m.Clock))}
@@ -114,8 +117,9 @@ func commonReasons(said *[ident.MaxParties + 1][]string, parties ident.PartySet,
 func (d *Desk) Certify(ch *freeze.Change, call *Call, done func(*freeze.Record, *service.Refusal)) {
 	r := &freeze.Record{Change: *ch, Epoch: d.epoch.Cluster().ID}
 	d.start(wire.FreezeCall{Step: wire.FreezeCertify, Request: codec.Append(nil, ch.Fields)}, call, &poll{
-		hear: d.collect(freeze.Certified, r.ID(), &r.Certificate, d.epoch.Threshold),
-		done: func(no *service.Refusal) { done(r, no) },
+		targets: len(ch.Targets),
+		hear:    d.collect(freeze.Certified, r.ID(), &r.Certificate, d.epoch.Threshold),
+		done:    func(no *service.Refusal) { done(r, no) },
 	})
 }
 
@@ -223,9 +227,30 @@ var finalCodes = map[wire.FreezeVerdict]service.Code{
 	wire.FreezeDenied: service.Denied, wire.FreezeNoKey: service.UnknownKey, wire.FreezeOvertaken: service.Conflict,
 }
 
+// lacking names the targets whose keys too few parties have, so that the caller can send the others apart.
+func (d *Desk) lacking(p *poll) string {
+	var lacked []*big.Int
+	for _, m := range p.refusals {
+		if m != nil && len(m.Lacked) > 0 {
+			lacked = append(lacked, new(big.Int).SetBytes(m.Lacked))
+		}
+	}
+	return service.Lacking(p.targets, func(i int) bool {
+		holders := p.agreed.Len()
+		for _, bits := range lacked {
+			holders += 1 - int(bits.Bit(i))
+		}
+		return holders < d.epoch.Threshold
+	})
+}
+
 // refusal is final only if t parties agree, since fewer might all be lying.
 func (d *Desk) refusal(p *poll) *service.Refusal {
 	var reason string
+	lacking := d.lacking(p)
+	if lacking != "" {
+		reason = "this cell " + service.LacksKey + "s that the call names, or not yet" + lacking
+	}
 	for party, m := range p.refusals {
 		if m == nil {
 			continue
@@ -233,10 +258,10 @@ func (d *Desk) refusal(p *poll) *service.Refusal {
 		if code, final := finalCodes[m.Verdict]; final && p.alike(m.Verdict) >= d.epoch.Threshold {
 			if code == service.UnknownKey && d.DoubtKeys != nil && d.DoubtKeys() != nil {
 				doubt := *d.DoubtKeys()
-				doubt.Message = "this cell " + service.LacksKey + "s that the call names, but " + doubt.Message
+				doubt.Message = "this cell " + service.LacksKey + "s that the call names, but " + doubt.Message + lacking
 				return &doubt
 			}
-			return &service.Refusal{Code: code, Message: strings.ToValidUTF8(m.Detail, "")}
+			return &service.Refusal{Code: code, Message: strings.ToValidUTF8(m.Detail, "") + lacking}
 		}
 		reason = cmp.Or(reason, fmt.Sprintf("party %d says %q", party, m.Detail))
 	}

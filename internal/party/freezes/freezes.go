@@ -20,6 +20,7 @@
 package freezes
 
 import (
+	"math/big"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -67,8 +68,8 @@ type Config struct {
 	// Latest is the furthest epoch that the party has a manifest of, and Succeeded whether it was ever shown a successor.
 	Latest    func() *manifest.Manifest
 	Succeeded func() bool
-	// Stranger passes done a key that the party does not hold in the group, or nil, and whether it is sure.
-	Stranger func(group string, keys []ident.Key, done func(key *ident.Key, sure bool))
+	// Strangers passes done a bit for each key that the party does not hold in the group, and whether it is sure of the first.
+	Strangers func(group string, keys []ident.Key, done func(lacked *big.Int, sure bool))
 	// Audit syncs events to the audit record.
 	Audit func(done func(error), happened ...event.Event)
 	// Announce tells the peers where the log ends, and the table's weight.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -82,7 +83,7 @@ func (c *cell) start(number ident.Cell, p ident.Party, d *memdisk.Disk) *node {
 		Gate:           func() *policy.Gate { return c.Gate(p) },
 		Latest:         func() *manifest.Manifest { return cmp.Or(c.successor, c.Manifest) },
 		Succeeded:      func() bool { return c.successor != nil },
-		Stranger:       func(_ string, _ []ident.Key, done func(*ident.Key, bool)) { done(nil, true) },
+		Strangers:      func(_ string, _ []ident.Key, done func(*big.Int, bool)) { done(new(big.Int), true) },
 		Audit:          func(done func(error), _ ...event.Event) { done(n.auditErr) },
 		Damaged:        func(string) {},
 		Revision:       func() *manifest.Manifest { return cmp.Or(c.revision, c.Manifest) },

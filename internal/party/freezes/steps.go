@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/big"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -129,14 +130,15 @@ func (k *Keeper) holding(q *freeze.Query, reply replier, then func(now freeze.St
 	for i := range keys {
 		keys[i] = q.Targets[i].Key
 	}
-	k.cfg.Stranger(q.Group, keys, func(key *ident.Key, sure bool) {
-		switch {
-		case key == nil:
+	k.cfg.Strangers(q.Group, keys, func(lacked *big.Int, sure bool) {
+		switch first := lacked.TrailingZeroBits(); {
+		case lacked.Sign() == 0:
 			k.look(q, reply, then)
 		case sure:
-			reply.refuse(wire.FreezeNoKey, fmt.Errorf("group %q has no key %v; name a derived key by its parent and path", q.Group, key))
+			why := fmt.Sprintf("group %q has no key %v; name a derived key by its parent and path", q.Group, keys[first])
+			reply(wire.FreezeReply{Verdict: wire.FreezeNoKey, Detail: wire.Clip(why), Lacked: lacked.Bytes()})
 		default:
-			reply.refuse(wire.FreezeLater, fmt.Errorf("it does not have key %v yet", key))
+			reply(wire.FreezeReply{Verdict: wire.FreezeLater, Detail: fmt.Sprintf("it does not have key %v yet", keys[first]), Lacked: lacked.Bytes()})
 		}
 	})
 }

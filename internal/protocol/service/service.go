@@ -30,9 +30,6 @@ const (
 	WrongJobSpace  Code = "wrong_job_space" // the gateway has another job store or namespace than the caller's
 )
 
-// LacksKey is in the message of a freeze's Retry that is for the sake of one key. The SDKs then send the others apart.
-const LacksKey = "does not have key"
-
 // Refusal is an explicit no. It may be shared, so nobody changes one.
 type Refusal struct {
 	Code    Code

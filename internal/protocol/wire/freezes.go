@@ -134,6 +134,7 @@ type FreezeReply struct {
 	Ticket  Ticket
 	Verdict FreezeVerdict
 	Detail  string
+	Lacked  []byte // with a refusal: a big-endian number, with a bit for each target whose key the party lacks
 
 	States    freeze.States
 	Reasons   []string // none, or one for each state; the signature leaves them out
@@ -154,6 +155,7 @@ func (m *FreezeReply) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	codec.Uint(c, &m.Verdict)
 	c.String(&m.Detail, MaxDetail)
+	c.Bytes(&m.Lacked, (freeze.MaxItems+7)/8)
 	m.States.Fields(c)
 	codec.List(c, &m.Reasons, freeze.MaxItems, freeze.ReasonFields)
 	c.Fixed(m.Digest[:])

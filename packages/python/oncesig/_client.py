@@ -470,6 +470,13 @@ def _fields(target: Target, **mark: str) -> _Fields:
     return _given(key=target.key, path=target.path, **mark)
 
 
+def _apart(some: list[Target], error: OncesigError) -> list[list[Target]]:
+    """Gives the targets that a refusal is not for, and then the rest, or nothing if it does not say which keys are lacking."""
+    lacked = int(found[1], 16) if (found := re.search("; it lacks those at the bits of 0x([0-9a-f]+)", error.message)) else 0
+    parts = [[target for i, target in enumerate(some) if lacked >> i & 1 == bit] for bit in (0, 1)]
+    return parts if all(parts) else []
+
+
 def _each_batch(span: Span, batches: list[list[Target]], send: Callable[[Span, list[Target]], None]) -> None:
     """Raises the first error once every batch has had its turn. A freeze or a thaw asks twice about each."""
     span.allow(2 * len(batches), _FREEZE_TIME)
@@ -484,12 +491,13 @@ def _each_batch(span: Span, batches: list[list[Target]], send: Callable[[Span, l
         except UnknownKey as error:
             named = error if mixed else failure(error.code, f"{error.message}: {some[0].key}", error.field)
             unknown.insert(len(unknown) if mixed else 0, named)
+            parts = _apart(some, error)
         except Retry as error:
-            if not mixed or "does not have key" not in error.message or len(batches) >= most:
+            parts = _apart(some, error)
+            if not mixed or "does not have key" not in error.message or (not parts and len(batches) >= most):
                 raise
-        # The refusal does not say which key, so the others are found by halving.
         if mixed:
-            batches.extend(_split(some, (len(some) + 1) // 2))
+            batches.extend(parts or _split(some, (len(some) + 1) // 2))
 
     errors = in_turns(span, batches, send_or_halve)
     for error in [*unknown, *errors.values()]:

@@ -345,6 +345,13 @@ function split<Item>(items: Item[], size: number): Item[][] {
   return Array.from({ length: Math.ceil(items.length / size) }, (_, i) => items.slice(i * size, (i + 1) * size));
 }
 
+// Gives the targets that a refusal is not for, and then the rest, or nothing if it does not say which keys are lacking.
+function apart(some: Target[], error: unknown) {
+  const lacked = BigInt(/; it lacks those at the bits of (0x[0-9a-f]+)/.exec(String(error))?.[1] ?? 0);
+  const parts = [0n, 1n].map((bit) => some.filter((_, i) => ((lacked >> BigInt(i)) & 1n) === bit));
+  return parts.every((part) => part.length > 0) ? parts : undefined;
+}
+
 // Throws the first error once every batch has had its turn. A freeze or a thaw asks twice about each.
 async function eachBatch(span: Span, all: Target[][], send: (some: Target[]) => Promise<unknown>) {
   span.allow(2 * all.length, freezeTime);
@@ -354,11 +361,11 @@ async function eachBatch(span: Span, all: Target[][], send: (some: Target[]) => 
     const mixed = some.some(({ key }) => key !== some[0].key);
     if (mixed) span.sweep ??= 1; // so that a doubtful key leaves time for the others
     return send(some).catch((error: unknown) => {
+      const parts = apart(some, error);
       if (error instanceof UnknownKey && mixed) unknown.push(error);
       else if (error instanceof UnknownKey) unknown.unshift(failure(error.code, `${error.message.slice(error.code.length + 2)}: ${some[0].key}`, error.field));
-      else if (!(mixed && error instanceof Retry && error.message.includes("does not have key") && (halves += 2) <= mostHalves)) throw error;
-      // The refusal does not say which key, so the others are found by halving.
-      if (mixed) for (const half of split(some, Math.ceil(some.length / 2))) left.add(half);
+      else if (!(mixed && error instanceof Retry && error.message.includes("does not have key") && (parts || (halves += 2) <= mostHalves))) throw error;
+      if (mixed) for (const part of parts ?? split(some, Math.ceil(some.length / 2))) left.add(part);
     });
   };
   const errors = await inTurns(span, left, sendOrHalve);

@@ -23,16 +23,17 @@ func (a *API) Freeze(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeRespon
 	if no := chargeForTargets(admission.PassOf(ctx), r); no != nil {
 		return nil, no
 	}
-	return a.freezeOrHalve(ctx, r)
+	return a.freezeOrSplit(ctx, r)
 }
 
-// freezeOrHalve lets no key that is in doubt keep the rest of a bearer's call from being frozen. The refusal does not say which key it is.
-func (a *API) freezeOrHalve(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
+// freezeOrSplit lets no key that is in doubt keep the rest of a bearer's call from being frozen.
+func (a *API) freezeOrSplit(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
 	reply, err := a.changeFreezes(ctx, r, false)
 	if err != nil && refusal.Of(err).Has(service.Retry) && lacksKey(err) && len(r.Tags) == 0 && len(r.Keys) > 1 {
-		for half := range slices.Chunk(r.Keys, (len(r.Keys)+1)/2) {
+		parts, _ := service.Apart(r.Keys, err)
+		for _, part := range parts {
 			if ctx.Err() == nil && time.Since(service.Began(ctx)) < service.FreezePatience {
-				_, _ = a.freezeOrHalve(ctx, &pb.FreezeRequest{Group: r.Group, Reason: r.Reason, Keys: half}) // the call gets its retry anyway
+				_, _ = a.freezeOrSplit(ctx, &pb.FreezeRequest{Group: r.Group, Reason: r.Reason, Keys: part}) // the call gets its retry anyway
 			}
 		}
 	}
@@ -171,8 +172,8 @@ func askLiving[Request keyRequest, Reply any](ctx context.Context, a *API, r Req
 	for i := 1; i < len(epochs) && err != nil && refusal.Of(err).Has(service.Retry); i++ {
 		if reply, no := askIn(ctx, a, epochs[i], r, tags, call); no == nil {
 			return reply, nil
-		} else if lacksKey(no) {
-			err = refusal.New(service.Retry, "the old epoch "+service.LacksKey+"s that the call names, and too few parties of its successor answer")
+		} else if lacksKey(no) && service.LackingIn(err) == "" {
+			err = refusal.New(service.Retry, "the old epoch "+service.LacksKey+"s that the call names, and too few parties of its successor answer"+service.LackingIn(no))
 		}
 	}
 	return reply, err
@@ -291,9 +292,14 @@ func (a *API) findTargets(ctx context.Context, r *pb.FreezeRequest, q *freeze.Qu
 	}
 	findings, err := askLiving(ctx, a, search, nil, func(ctx context.Context, search service.FindKeys, by service.Approval) ([]service.Finding, error) {
 		findings, err := a.keys.FindAll(ctx, search, by)
+		lacks := func(target int) bool {
+			i, labelled := slices.BinarySearch(places, target)
+			return labelled && findings[i].Refusal != nil
+		}
 		for _, f := range findings {
 			if no := f.Refusal; no != nil && no.Code == service.Retry {
-				return nil, &service.Refusal{Code: service.Retry, Message: "this cell " + service.LacksKey + "s that the call names: " + no.Message}
+				why := "this cell " + service.LacksKey + "s that the call names: " + no.Message + service.Lacking(len(r.Keys), lacks)
+				return nil, &service.Refusal{Code: service.Retry, Message: why}
 			} else if no != nil {
 				return nil, no
 			}
