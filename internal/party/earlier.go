@@ -34,6 +34,11 @@ type earlier struct {
 	// ever grown. One that has not has seen no such time, and may only have missed a revocation of its own operator's.
 	grown bool
 	twins map[ident.Cell][]byte // nil for those that have not
+	// grownPeers say so of theirs. A party on a new disk takes its cell's word, and not that of a twin which may have been away.
+	grownPeers ident.PartySet
+
+	// A party that has missed versions of the earlier policies may have missed such a time. It counts no grant as new until a twin has spoken.
+	skipped ident.PartySet // the operators of those
 }
 
 // earlierCopies is what earlierFile holds.
@@ -42,7 +47,8 @@ type earlierCopies struct {
 	carried []byte
 	held    [ident.MaxParties][]byte // party p's at index p-1
 	settled bool                     // which files of 0.8.0 lack
-	grown   bool                     // and this too
+	grown   bool                     // and these too
+	skipped ident.PartySet
 }
 
 func (all *earlierCopies) fields(c *codec.Codec) {
@@ -53,6 +59,7 @@ func (all *earlierCopies) fields(c *codec.Codec) {
 	}
 	c.Bool(&all.settled)
 	c.Bool(&all.grown)
+	codec.Uint(c, &all.skipped)
 }
 
 // loadEarlier does without what is missing or damaged. With no carried policy, the present one counts as that.
@@ -68,7 +75,7 @@ func (p *Party) loadEarlier() {
 		}
 	}
 	ps.earlier.ended, ps.earlier.settled, ps.earlier.grown = copies.ended, copies.settled, copies.grown
-	ps.earlier.twins = map[ident.Cell][]byte{}
+	ps.earlier.twins, ps.earlier.skipped = map[ident.Cell][]byte{}, copies.skipped
 	ps.earlier.Revokers, ps.earlier.Carried = policy.Revokers(source.Cluster()), ps.Newest(p.self.Party)
 	if carried, err := policy.ParseCarried(p.cfg.Manifest, p.self.Party, copies.carried); err == nil {
 		ps.earlier.Carried = carried
@@ -81,11 +88,15 @@ func (p *Party) loadEarlier() {
 }
 
 func (p *Party) adoptEarlier(signed *policy.Signed) {
+	e := &p.policies.earlier
 	var last *policy.Signed
-	for _, held := range p.policies.earlier.Held {
+	for _, held := range e.Held {
 		if held.Party() == signed.Party() {
 			last = held
 		}
+	}
+	if e.ended && last != nil && signed.Version() > last.Version()+1 && len(e.twins) == 0 && len(p.Manifest().Cells) > 1 {
+		e.skipped = e.skipped.With(signed.Party())
 	}
 	if p.reviewEarlier(); p.spends != nil && signed.Narrows(last) {
 		p.spends.Abandon()
@@ -119,6 +130,10 @@ func (p *Party) reviewEarlier() {
 	var narrowed *policy.Signed
 	var revoked error
 	was, epoch := e.Carried, p.cfg.Manifest
+	inherits := !settled && e.grownPeers.Len() >= enoughPeers(epoch)
+	if inherits {
+		heard[own.Party()] = nil
+	}
 	p.host.Work(host.Background, func() {
 		if !settled {
 			narrowed = narrow(next, epoch, own.Party(), &heard)
@@ -134,11 +149,15 @@ func (p *Party) reviewEarlier() {
 		grown, revoked = next.Carried.Exceeds(was), next.Upheld(own)
 	}, func() {
 		if e.reviewing = false; e.Carried == was && (e.ended || narrowed != nil) {
-			e.Carried, e.ended, e.grown = next.Carried, true, e.grown || grown
+			e.Carried, e.ended, e.grown = next.Carried, true, e.grown || grown || inherits
+			answered := e.skipped != 0 && len(told) > 0
+			if answered {
+				e.skipped = 0
+			}
 			if narrowed != nil {
 				e.settled, e.heard = true, [len(e.heard)][]byte{}
 			}
-			if narrowed != nil || !bytes.Equal(was.Bytes(), e.Carried.Bytes()) {
+			if narrowed != nil || inherits || answered || !bytes.Equal(was.Bytes(), e.Carried.Bytes()) {
 				p.tellCarried(ps.Parties()...)
 				p.applyEarlier()
 			}
@@ -166,8 +185,10 @@ func narrow(e policy.Earlier, epoch *manifest.Manifest, self ident.Party, heard 
 			peers = append(peers, carried)
 		}
 	}
-	return cmp.Or(e.Narrow(twin, 1), e.Narrow(peers, min(epoch.Threshold, len(epoch.Parties)-1)))
+	return cmp.Or(e.Narrow(twin, 1), e.Narrow(peers, enoughPeers(epoch)))
 }
+
+func enoughPeers(epoch *manifest.Manifest) int { return min(epoch.Threshold, len(epoch.Parties)-1) }
 
 // tellCarried waits for the end of the handover, since all is carried until then.
 func (p *Party) tellCarried(to ...ident.Peer) {
@@ -187,12 +208,15 @@ func (p *Party) hearCarried(from ident.Peer, m *wire.PolicyCopy) {
 	if !e.settled && !bytes.Equal(m.Signed, e.heard[from.Party]) {
 		e.heard[from.Party], news = bytes.Clone(m.Signed), true
 	}
+	if m.Grown && from.Cell == p.self.Cell && !e.grownPeers.Has(from.Party) {
+		e.grownPeers, news = e.grownPeers.With(from.Party), true
+	}
 	if from.Party == p.self.Party && from.Cell != p.self.Cell {
 		var carried []byte
 		if m.Grown {
 			carried = bytes.Clone(m.Signed)
 		}
-		e.twins[from.Cell], news = carried, news || !bytes.Equal(carried, e.twins[from.Cell])
+		e.twins[from.Cell], news = carried, news || e.skipped != 0 || !bytes.Equal(carried, e.twins[from.Cell])
 	}
 	if news {
 		p.reviewEarlier()
@@ -205,11 +229,20 @@ func (p *Party) awaitsCarried() bool {
 	return e.Carried != nil && others > 0 && (p.age() < musterWait && e.reviewing || p.age() < linkWait && len(e.twins) < others)
 }
 
+// obeyed is what the gate goes by.
+func (e *earlier) obeyed() policy.Earlier {
+	obeyed := e.Earlier
+	if e.skipped.Len() >= e.Revokers {
+		obeyed.Carried = nil
+	}
+	return obeyed
+}
+
 func (p *Party) applyEarlier() {
 	ps := &p.policies
-	ps.gate.Store(ps.gate.Load().After(ps.earlier.Earlier))
+	ps.gate.Store(ps.gate.Load().After(ps.earlier.obeyed()))
 	p.keep(&ps.earlier.keeping, earlierFile, func() snapshot {
-		copies := earlierCopies{ended: ps.earlier.ended, settled: ps.earlier.settled, grown: ps.earlier.grown}
+		copies := earlierCopies{ended: ps.earlier.ended, settled: ps.earlier.settled, grown: ps.earlier.grown, skipped: ps.earlier.skipped}
 		if ps.earlier.Carried != nil {
 			copies.carried = ps.earlier.Carried.Bytes()
 		}

@@ -187,7 +187,7 @@ func (p *Party) adoptPolicy(signed *policy.Signed) {
 		p.host.Log().Warn("a policy cannot be read, and counts as forbidding everything; upgrade this party", "of_party", int(party), "cause", err)
 	}
 	if gate != nil {
-		ps.gate.Store(gate.Among(p.cfg.Manifest, ps.All()).After(ps.earlier.Earlier))
+		ps.gate.Store(gate.Among(p.cfg.Manifest, ps.All()).After(ps.earlier.obeyed()))
 	}
 	if p.spends != nil && signed.Narrows(ps.applied[party]) {
 		p.spends.Abandon()

@@ -204,7 +204,13 @@ func TestASuccessorObeysWhatItsPredecessorRevokesAndNoMore(t *testing.T) {
 	const moved, restart = "succeed; handover c1; install c1,c2; rest;", "rest; cut e2; start e2; rest;"
 	const granted = "revoke first c1;" + moved + "enable first; rest;"
 	const forgotten = "save A; succeed; handover c1; wipe c1,c2; restore e1 A; start all; rest; revoke first c1; install c1,c2; rest;"
+	const missed = "revoke first c1; revoke second c1; succeed; handover c1; install c1; rest; enable second; rest; grow; rest; rest; stop e2.2;" +
+		"allow first; rest; revoke first c2; rest;"
 	for name, text := range map[string]string{
+		"a cell that missed a grant obeys its revocation with its twins down": missed + "stop e2.1; start e2.2; rest; rest; denies first c1;" +
+			"cut e2.2; start e2.2; rest; rest; denies first c1; start e2; rest; stop e2.1; rest; rest; denies first c1; signs second c1",
+		"new disks keep what their cell has seen granted": missed + "wipe e2.1.1; start e2.1; rest; wipe e2.1.2; start e2.1; rest; wipe e2.1.3; start e2.1; rest;" +
+			"start e2; rest; rest; stop e2.1; rest; rest; denies first c1; signs second c1; start e2; stop e2.2; rest; rest; denies first c1; signs second c1",
 		"the new operators enable what was disabled before": "revoke first c1;" + moved + "denies first c1; enable first; rest; signs first c1;" +
 			restart + "signs first c1; retire; rest; signs first c1",
 		"they do so before any coordinator has moved": "revoke first c1; succeed; handover c1; rest; enable first; install c1,c2; rest; signs first c1",
