@@ -536,6 +536,22 @@ components:
         - stamp
         - key
       type: object
+    Clock:
+      description: A party's time, which it has signed together with a challenge.
+      properties:
+        party:
+          type: integer
+        signature:
+          format: byte
+          type: string
+        unix_ms:
+          format: int64
+          type: string
+      required:
+        - party
+        - unix_ms
+        - signature
+      type: object
     Coordinator:
       description: A coordinator's public identity.
       properties:
@@ -672,7 +688,7 @@ components:
           format: byte
           type: string
         next_mark:
-          description: For a bearer's freeze, the next_mark that GetFreezes gave, for every target or none. All its tries are then one freeze, which a thaw ends for good. It gets id_conflict once it is thawed, or a later one is made. In the first target of GetFreezes, zeros let an old epoch answer while its successor is down. That may lack a thaw.
+          description: For a bearer's freeze, the next_mark that GetFreezes gave, for every target or none. All its tries are then one freeze, which a thaw ends for good. It gets id_conflict once it is thawed, or a later one is made. In the first target of GetFreezes, any 12 bytes let an old epoch answer while its successor is down. That may lack a thaw. With tags, they are also the challenge, unless they are zeros.
           format: byte
           type: string
         path:
@@ -681,6 +697,11 @@ components:
     GetFreezesResponse:
       description: The state of each target, in the same order.
       properties:
+        clocks:
+          description: For a request with tags and a challenge, their clocks.
+          items:
+            $ref: '#/components/schemas/Clock'
+          type: array
         states:
           items:
             $ref: '#/components/schemas/FreezeState'
@@ -693,6 +714,7 @@ components:
       required:
         - states
         - vouchers
+        - clocks
       type: object
     GetSignedStateRequest:
       description: A challenge to the parties of one epoch.

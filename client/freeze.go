@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -362,9 +363,12 @@ func freezeRequest(id *line.Identity, q freeze.Query, digest func(ident.ClusterI
 // freezeStates also gives a fresh mark for each target. With a token those are the gateway's, or none if it is older than they are.
 func freezeStates(ctx context.Context, api pb.SignerClient, id *line.Identity, q freeze.Query, toFreeze bool) (all []shown, next []freeze.Mark, _ error) {
 	request, cover := freezeRequest(id, q, q.Digest)
+	var challenge freeze.Mark
 	if toFreeze { // so an earlier epoch may answer
-		request.Keys[0].NextMark = new(freeze.Mark)[:]
+		rand.Read(challenge[:])
+		request.Keys[0].NextMark = challenge[:]
 	}
+	asked := time.Now()
 	reply, err := api.GetFreezes(ctx, request, cover)
 	if err != nil {
 		return nil, nil, err
@@ -384,7 +388,7 @@ func freezeStates(ctx context.Context, api pb.SignerClient, id *line.Identity, q
 		return nil, nil, line.ErrOtherKeys
 	}
 	if id != nil { // no coordinator may choose what the owner tags
-		next = q.Freezing(now, freeze.NewNonce(), time.Now()).Marks
+		next = q.Freezing(now, freeze.NewNonce(), id.Now(asked, challenge, reply.Clocks)).Marks
 	}
 	return all, next, id.CheckStates(&q, now, reply.Vouchers)
 }

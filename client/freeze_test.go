@@ -65,6 +65,56 @@ func TestAnOwnerBuildsOnlyOnMarksThatFourPartiesHaveHeld(t *testing.T) {
 	}
 }
 
+// timing keeps a table, and has parties whose clocks differ from the owner's.
+type timing struct {
+	stranding
+	skews  []time.Duration // by party
+	replay bool            // their signatures are on another challenge
+}
+
+func (c *timing) States(ctx context.Context, q freeze.Query, a service.Approval) (service.Shown, error) {
+	shown, err := c.stranding.States(ctx, q, a)
+	if c.replay {
+		a.Challenge = freeze.Mark{1}
+	}
+	for i, skew := range c.skews {
+		clock := freeze.Clock{Party: ident.Party(i + 1), UnixMilli: time.Now().Add(skew).UnixMilli()}
+		clock.Signature = freeze.Timed.Sign(c.cluster.Parties[i].Identity(), clock.Digest(c.cluster.Manifest.Cluster().ID, a.Challenge))
+		shown.Clocks = append(shown.Clocks, clock)
+	}
+	return shown, err
+}
+
+func TestAnOwnersMarksGoByItsOwnClockUnlessFourPartiesSignThatItIsWrong(t *testing.T) {
+	const h = time.Hour
+	for name, c := range map[string]struct {
+		skews  []time.Duration
+		replay bool
+		moved  time.Duration
+	}{
+		"it is slow":           {skews: []time.Duration{h, h, 9 * h, h}, moved: h},
+		"it is fast":           {skews: []time.Duration{-h, -9 * h, -h, -h}, moved: -h},
+		"three parties lie":    {skews: []time.Duration{h, h, h, 0}},
+		"the fourth is hidden": {skews: []time.Duration{-h, -h, -h}},
+		"they are replayed":    {skews: []time.Duration{-h, -h, -h, -h}, replay: true},
+	} {
+		apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+			time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)))
+			parties := &timing{stranding: stranding{showing: showing{cluster: cluster, signers: 4}}, skews: c.skews, replay: c.replay}
+			co := cluster.Start(t, 1, apitest.Shared, func(cfg *apiserver.Config) { cfg.Freezer = parties })
+			owner := connect(t, client.Access{Identity: cluster.Identity(t, cluster.Client)}, co)
+			want(t, second(owner.Freeze(t.Context(), "g", client.Target{})), nil)
+			q := freeze.Query{Group: "g", Targets: []freeze.Target{{}}}
+			at := func(off time.Duration) freeze.Mark {
+				return q.Freezing(freeze.States{{}}, freeze.Nonce{}, time.Now().Add(c.moved+off)).Marks[0]
+			}
+			if mark := parties.table.States(&q)[0].Mark; !mark.After(at(-time.Minute)) || mark.After(at(time.Minute)) {
+				t.Errorf("%s: the mark is %x, and should be near %x", name, mark, at(0))
+			}
+		})
+	}
+}
+
 func TestAFreezeFitsTheSmallestRateLimit(t *testing.T) {
 	apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
 		co := cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Freezer = &showing{cluster: cluster, signers: 4} })

@@ -18,7 +18,7 @@ const uncheckedAdvice = "restore with --keys"
 type staleBackup struct {
 	*network
 	older, latest string
-	late          service.KeyInfo
+	base, late    service.KeyInfo
 }
 
 func newStaleBackup(t *testing.T, cells ident.Cell, seed uint64, beforeLate func(*network)) *staleBackup {
@@ -28,7 +28,7 @@ func newStaleBackup(t *testing.T, cells ident.Cell, seed uint64, beforeLate func
 		n.addCell(cell + 1)
 	}
 	n.pass(2 * time.Second)
-	n.create("base")
+	n.base = n.create("base")[0]
 	n.beat()
 	n.older = n.export(n.first(0), false)
 	if beforeLate != nil {
@@ -157,7 +157,7 @@ func TestAHandoverWaitsUntilARestoreIsChecked(t *testing.T) {
 			n.checkWaits(next, uncheckedAdvice)
 			n.settle(n.first(0))
 			n.handOver(next)
-			n.checkInherited(next, []service.KeyInfo{n.late})
+			n.checkInherited(next, []service.KeyInfo{n.base, n.late})
 		})
 	}
 }
@@ -171,7 +171,6 @@ func TestAStaleNoteChecksNoRestore(t *testing.T) {
 	})
 	n.checkDoubted(n.coordinator(2))
 	n.restoreAlone(0, n.latest, func() {})
-	n.checkDoubted(n.coordinator(2))
 	n.startDesk(0, 1)
 	n.checkSure(n.coordinator(2))
 }

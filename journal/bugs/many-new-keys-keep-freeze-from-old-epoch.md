@@ -6,8 +6,12 @@ The successor is down, and old and new keys alternate in `keys freeze --keys`. I
 
 **Cause**, by reading. [Halving](one-new-key-keeps-freeze-from-old-epoch.md) takes about two calls for each key, and stops at the timeout. Each repeat of the command goes in the same order. The Python package has a like limit, which was not tried.
 
-**Left to try.** Have the old epoch say which keys it lacks, which changes a message between nodes. Shuffling would only let repeats make progress.
+**Fix.** Each party that refuses says which of the keys it lacks. The coordinator ends its refusal with a bit for each target that fewer than four parties have, and the gateway, the SDK and both packages send the others first, in one call. Halving remains for a refusal with no bits, as an older gateway's is. The same mends a list with hundreds of mistyped keys.
 
-**Test.** `test/open/testdata/campaign/many-new-keys-keep-freeze-from-old-epoch.mjs`.
+Shuffling would only have let repeats make progress. The bits are in the message, as the words that begin the halving are, since that passes unchanged through every layer.
 
-State: open
+**Cost.** A field between nodes, and up to 250 digits in a message.
+
+**Test.** `TestHundredsOfNewKeysKeepNoFreezeFromTheOldEpoch` in `test/e2e`, `TestARefusalNamesTheKeysThatTooFewPartiesHave` in `internal/coordinator/freezing`, and a case of `TestEveryClientDoesSoForBitcoin` in `test/interop`.
+
+State: fixed

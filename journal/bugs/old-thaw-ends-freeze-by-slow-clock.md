@@ -10,7 +10,9 @@ A key is frozen and thawed after a backup, which is then restored. The key is fr
 
 **Narrowed again.** A gateway makes marks by the median of its own clock and four parties', so its own may be slow or fast (`TestAGatewaysMarksGoByTheMedianClock`). What is left is a client with its own secret and a wrong clock, or most of those five clocks.
 
-Such a client cannot take its coordinator's word for the time: a liar would put a mark in the future, and keep its thaw for after a restore. The parties could refuse a mark that is 30 s off, but a key whose hosts' clocks differ could then not be frozen at all, and a freeze's repeats would expire. The fix to try is a signed time in each voucher of `/v1/frozen`, on a challenge of the client's.
+Such a client cannot take its coordinator's word for the time: a liar would put a mark in the future, and keep its thaw for after a restore. The parties could refuse a mark that is 30 s off, but a key whose hosts' clocks differ could then not be frozen at all, and a freeze's repeats would expire.
+
+**Narrowed a third time.** The parties now sign their clocks on the client's challenge, and the client moves its own time as far as four of them agree that it is wrong, either way (`TestAnOwnersMarksGoByItsOwnClockUnlessFourPartiesSignThatItIsWrong`). Three liars and a coordinator can only leave it where it was. That costs each party a signature, and the client four checks, for each batch. No one wrong clock now shows the bug. It takes the client's and that of one of the first four hosts to answer, or most of a gateway's five. The median would stand one wrong host, but would let three parties put a mark in the future.
 
 **Tried.** [A thaw ends only the freeze that it names](old-thaw-ends-freeze-by-slow-clock.patch). That mends this case, but the table then depends on the order of the records, so parties differ for good, and `TestNoPartyThatMaySignLacksAChange` fails.
 

@@ -8,7 +8,7 @@ With the successor down, a call names an old key and a new one. It gets `retry`,
 
 **Fix.** That `retry` now says that a key is lacking, so the SDK, the command and the packages halve the batch. That alone left plain calls to `/v1/freeze`, so a gateway also halves a bearer's call itself, by ID or label, for as long as a freeze may take. It tries one half at a time, so a call costs the parties no more at once than before.
 
-**Left.** [Hundreds of such keys](many-new-keys-keep-freeze-from-old-epoch.md) outlast the halving.
+[Hundreds of such keys](many-new-keys-keep-freeze-from-old-epoch.md) outlasted the halving, which was mended later.
 
 **Test.** `TestNeitherALabelNorANewKeyKeepsAFreezeFromTheOldEpoch` in `test/e2e`.
 

@@ -6,8 +6,8 @@ Every disk and note is lost, and a party of either cell is restored without `--k
 
 **Cause.** Only the lowest cell keeps the doubt. In `reviewUnchecked`, a party of another drops it once its twin there is whole, though that is still unchecked, and never takes it from that twin.
 
-**Left to try.** Have every twin keep the doubt for as long as the lowest cell's does. That belongs with [the same fault among peers](successor-drops-doubt-of-restore.md).
+**Fix.** [Every party that copies the keys takes the doubt](successor-drops-doubt-of-restore.md), in any cell, and a restored party keeps its own until its twin in the lowest cell has none.
 
-**Test.** `test/open/testdata/campaign/removed-cell-drops-doubt-of-restore.mjs`.
+**Test.** `TestTheDoubtAboutARestoreOutlastsTheLowestCell` in `internal/keys`.
 
-State: open
+State: fixed

@@ -14,7 +14,7 @@ Both epochs enable a key while the successor's second cell is down, and the old 
 | Take every twin's word | A cell that missed a revocation and the new operators' later grant would undo that grant in the other cell. |
 | Take four peers' word too | Four that refuse already stop every lane. |
 
-**Cost.** Once both epochs have granted something, a cell that misses a revocation and a later grant by the new operators alone undoes that grant in both cells, and not just in its own. `status` says so, and revoking and granting again mends it. A cell that returns while its twins are down still cannot know.
+**Cost.** Once both epochs have granted something, a cell that misses a revocation and a later grant by the new operators alone undoes that grant in both cells, and not just in its own. `status` says so, and revoking and granting again mends it. [Twins that are down or new](returning-cell-has-no-twin-to-ask.md) were mended later.
 
 **Test.** Two cases of `TestASuccessorObeysWhatItsPredecessorRevokesAndNoMore`.
 

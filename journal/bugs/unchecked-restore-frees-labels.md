@@ -11,7 +11,7 @@
 | Demand `--keys` or a waiver of every restore | It breaks every operator's runbook, for the usual case in which the notes survive, and the waiver would become a habit. |
 | Take any note that has tallies | A blank coordinator notes those of the parties that have just copied the restored one. |
 
-**Left.** A restore in another cell was [mended later](restore-in-second-cell-frees-labels.md). The doubt is lost with [a handover or a disk](successor-drops-doubt-of-restore.md), or [a cell](removed-cell-drops-doubt-of-restore.md). A stale note passes. Listings lack the lost keys without saying so.
+**Left.** A restore in another cell was [mended later](restore-in-second-cell-frees-labels.md). So were the loss of the doubt with [a handover or a disk](successor-drops-doubt-of-restore.md) or [a cell](removed-cell-drops-doubt-of-restore.md), and [a stale note](stale-note-checks-restore.md). Listings lack the lost keys without saying so.
 
 **Test.** `TestNoLabelGetsASecondKeyAfterEveryDiskAndNoteIsLost` in `test/e2e`.
 

@@ -270,6 +270,76 @@ func TestNeitherALabelNorANewKeyKeepsAFreezeFromTheOldEpoch(t *testing.T) {
 	}
 }
 
+func TestHundredsOfNewKeysKeepNoFreezeFromTheOldEpoch(t *testing.T) {
+	const each = 500
+	c := start(t, twoOfThree(1)).separate().own()
+	create := func(api *client.Client, prefix string) (keys []client.Key) {
+		labels := make([]string, each)
+		for i := range labels {
+			labels[i] = fmt.Sprint(prefix, i)
+		}
+		c.Await(func() (err error) {
+			keys, err = api.CreateKeys(t.Context(), "", labels, nil)
+			return err
+		})
+		return keys
+	}
+	old := create(c.api, "old")
+	next := c.successor(twoOfThree(1)).own()
+	c.handOver(next)
+	c.MoveTo(next.Cluster, c.Coordinators[0])
+	moved, behind := c.Client(c.Coordinators[0]), c.Client(c.Coordinators[1])
+	made := create(moved, "new")
+	next.Kill(next.Parties[:2]...)
+
+	mixed := func(path string) (all, olds []client.Target) {
+		for i := range old {
+			olds = append(olds, client.Target{Key: old[i].ID, Path: path})
+			all = append(all, olds[i], client.Target{Key: made[i].ID, Path: path})
+		}
+		return all, olds
+	}
+	body := func(path string, name func(client.Key) string) string {
+		var keys []string
+		for i := range old {
+			for _, key := range []client.Key{old[i], made[i]} {
+				keys = append(keys, fmt.Sprintf(`{%s,"path":%q}`, name(key), path))
+			}
+		}
+		return `{"keys":[` + strings.Join(keys, ",") + `]}`
+	}
+	for i, name := range []func(client.Key) string{
+		func(key client.Key) string { return fmt.Sprintf(`"key":"%v"`, key.ID) },
+		func(key client.Key) string { return fmt.Sprintf(`"label":%q`, key.Label) },
+	} {
+		path := fmt.Sprint("plain", i)
+		c.Await(func() error { // so it took one more call, and not a thousand
+			if got := c.postOnce("/v1/freeze", body(path, name), "retry"); !strings.Contains(string(got), "bits of 0x"+strings.Repeat("a", each/2)) {
+				return fmt.Errorf("the refusal is %s", got)
+			}
+			_, olds := mixed(path)
+			return allFrozen(t.Context(), behind, olds)
+		})
+	}
+	for path, api := range map[string]*client.Client{"token": moved, "secret": c.sdk(next.ManifestPath())} {
+		all, olds := mixed(path)
+		c.Await(func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			_, _ = api.Freeze(ctx, "", all...)
+			return allFrozen(t.Context(), behind, olds)
+		})
+	}
+}
+
+func allFrozen(ctx context.Context, api *client.Client, targets []client.Target) error {
+	frozen, err := api.Frozen(ctx, "", targets...)
+	if i := slices.Index(frozen, false); i >= 0 {
+		return fmt.Errorf("%v is not frozen", targets[i])
+	}
+	return err
+}
+
 func TestFreezesSucceedThroughoutAHandover(t *testing.T) {
 	c := start(t, twoOfThree(1)).separate().own()
 	next, api := c.successor(twoOfThree(1)).own(), c.Client(c.Coordinators[0])

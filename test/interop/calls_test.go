@@ -51,6 +51,7 @@ var bitcoinCases = []callCase{
 	{"the wrong curve is named", nil, caller.hasTheWrongCurve},
 	{"one job that gets retry stops no other", restartAllButOne, caller.meetsAStuckJob},
 	{"a doubtful key stops no other's freeze", nil, caller.listsADoubtfulKey},
+	{"nor do hundreds", nil, caller.listsManyDoubtfulKeys},
 }
 
 func TestEveryClientDoesWhatItWasAskedAndAllOfIt(t *testing.T) {
@@ -377,5 +378,21 @@ func (c caller) listsADoubtfulKey() {
 	q := c.question("freeze", target, item{Key: doubtful})
 	if q.Timeout = 9 * time.Second; c.want("^retry: .*"+service.LacksKey, q) != nil {
 		c.wantStopped([]item{target})
+	}
+}
+
+func (c caller) listsManyDoubtfulKeys() {
+	if c.name == "command" { // which has one path for all its keys
+		return
+	}
+	var targets, all []item
+	for i := range 400 {
+		targets = append(targets, item{Key: c.cluster.Keys[0].ID, Path: fmt.Sprintf("9/%d/%d", crc32.ChecksumIEEE([]byte(c.name))>>1, i)})
+		doubtful, _ := client.Secp256k1.Derive(targets[i].Key, fmt.Sprint(2000+i))
+		all = append(all, item{Key: doubtful}, targets[i])
+	}
+	q := c.question("freeze", all...)
+	if q.Timeout = 9 * time.Second; c.want("^retry: .*"+service.LacksKey, q) != nil {
+		c.wantStopped(targets)
 	}
 }

@@ -153,6 +153,8 @@ func (used schemas) field(field *protogen.Field) object {
 		schema = object{"type": "boolean"}
 	case protoreflect.Int32Kind, protoreflect.Uint32Kind:
 		schema = object{"type": "integer"}
+	case protoreflect.Int64Kind:
+		schema = object{"type": "string", "format": "int64"}
 	default:
 		panic("no OpenAPI type is set for " + kind.String())
 	}

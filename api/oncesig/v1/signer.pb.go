@@ -3061,7 +3061,8 @@ type FreezeTarget struct {
 	Mark []byte `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	// For a bearer's freeze, the next_mark that GetFreezes gave, for every target or none. All its tries are then
 	// one freeze, which a thaw ends for good. It gets id_conflict once it is thawed, or a later one is made.
-	// In the first target of GetFreezes, zeros let an old epoch answer while its successor is down. That may lack a thaw.
+	// In the first target of GetFreezes, any 12 bytes let an old epoch answer while its successor is down. That may lack a thaw.
+	// With tags, they are also the challenge, unless they are zeros.
 	NextMark      []byte `protobuf:"bytes,5,opt,name=next_mark,json=nextMark,proto3" json:"next_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3274,7 +3275,9 @@ type GetFreezesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	States []*FreezeState         `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
 	// For a request with tags, the parties' signatures that they have held those states.
-	Vouchers      []*Voucher `protobuf:"bytes,2,rep,name=vouchers,proto3" json:"vouchers,omitempty"`
+	Vouchers []*Voucher `protobuf:"bytes,2,rep,name=vouchers,proto3" json:"vouchers,omitempty"`
+	// For a request with tags and a challenge, their clocks.
+	Clocks        []*Clock `protobuf:"bytes,3,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3323,6 +3326,74 @@ func (x *GetFreezesResponse) GetVouchers() []*Voucher {
 	return nil
 }
 
+func (x *GetFreezesResponse) GetClocks() []*Clock {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
+// A party's time, which it has signed together with a challenge.
+type Clock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Party         uint32                 `protobuf:"varint,1,opt,name=party,proto3" json:"party,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clock) Reset() {
+	*x = Clock{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clock) ProtoMessage() {}
+
+func (x *Clock) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clock.ProtoReflect.Descriptor instead.
+func (*Clock) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Clock) GetParty() uint32 {
+	if x != nil {
+		return x.Party
+	}
+	return 0
+}
+
+func (x *Clock) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Clock) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Whether one target is frozen.
 type FreezeState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3342,7 +3413,7 @@ type FreezeState struct {
 
 func (x *FreezeState) Reset() {
 	*x = FreezeState{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3425,7 @@ func (x *FreezeState) String() string {
 func (*FreezeState) ProtoMessage() {}
 
 func (x *FreezeState) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3438,7 @@ func (x *FreezeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeState.ProtoReflect.Descriptor instead.
 func (*FreezeState) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{41}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FreezeState) GetFrozen() bool {
@@ -3414,7 +3485,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3497,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3510,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{42}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{43}
 }
 
 // A request for the coordinator's public identity.
@@ -3451,7 +3522,7 @@ type GetCoordinatorRequest struct {
 
 func (x *GetCoordinatorRequest) Reset() {
 	*x = GetCoordinatorRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3534,7 @@ func (x *GetCoordinatorRequest) String() string {
 func (*GetCoordinatorRequest) ProtoMessage() {}
 
 func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3547,7 @@ func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoordinatorRequest.ProtoReflect.Descriptor instead.
 func (*GetCoordinatorRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{43}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{44}
 }
 
 // A coordinator's public identity.
@@ -3497,7 +3568,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3580,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3593,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{44}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Coordinator) GetCluster() string {
@@ -3562,7 +3633,7 @@ type GetManifestRequest struct {
 
 func (x *GetManifestRequest) Reset() {
 	*x = GetManifestRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3574,7 +3645,7 @@ func (x *GetManifestRequest) String() string {
 func (*GetManifestRequest) ProtoMessage() {}
 
 func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3658,7 @@ func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManifestRequest.ProtoReflect.Descriptor instead.
 func (*GetManifestRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{45}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{46}
 }
 
 // A signed manifest. Check that it follows from your own before you use it.
@@ -3601,7 +3672,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3684,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3697,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{46}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Manifest) GetText() string {
@@ -3653,7 +3724,7 @@ type GetSignedStateRequest struct {
 
 func (x *GetSignedStateRequest) Reset() {
 	*x = GetSignedStateRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[47]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3736,7 @@ func (x *GetSignedStateRequest) String() string {
 func (*GetSignedStateRequest) ProtoMessage() {}
 
 func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[47]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3749,7 @@ func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSignedStateRequest.ProtoReflect.Descriptor instead.
 func (*GetSignedStateRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{47}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetSignedStateRequest) GetEpoch() []byte {
@@ -3724,7 +3795,7 @@ type SignedState struct {
 
 func (x *SignedState) Reset() {
 	*x = SignedState{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[48]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3807,7 @@ func (x *SignedState) String() string {
 func (*SignedState) ProtoMessage() {}
 
 func (x *SignedState) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[48]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3820,7 @@ func (x *SignedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedState.ProtoReflect.Descriptor instead.
 func (*SignedState) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{48}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SignedState) GetAcknowledgements() []*PartyFile {
@@ -3788,7 +3859,7 @@ type PartyFile struct {
 
 func (x *PartyFile) Reset() {
 	*x = PartyFile{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[49]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3871,7 @@ func (x *PartyFile) String() string {
 func (*PartyFile) ProtoMessage() {}
 
 func (x *PartyFile) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[49]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3884,7 @@ func (x *PartyFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartyFile.ProtoReflect.Descriptor instead.
 func (*PartyFile) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{49}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PartyFile) GetCell() uint32 {
@@ -4169,10 +4240,15 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"withstands\x18\x01 \x01(\rR\n" +
 	"withstands\x12/\n" +
 	"\breceipts\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\breceipts\x12\x14\n" +
-	"\x05marks\x18\x03 \x03(\fR\x05marks\"v\n" +
+	"\x05marks\x18\x03 \x03(\fR\x05marks\"\xa1\x01\n" +
 	"\x12GetFreezesResponse\x12/\n" +
 	"\x06states\x18\x01 \x03(\v2\x17.oncesig.v1.FreezeStateR\x06states\x12/\n" +
-	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"\x9c\x01\n" +
+	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\x12)\n" +
+	"\x06clocks\x18\x03 \x03(\v2\x11.oncesig.v1.ClockR\x06clocks\"T\n" +
+	"\x05Clock\x12\x14\n" +
+	"\x05party\x18\x01 \x01(\rR\x05party\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9c\x01\n" +
 	"\vFreezeState\x12\x16\n" +
 	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\fR\x04mark\x12\x1c\n" +
@@ -4252,7 +4328,7 @@ func file_oncesig_v1_signer_proto_rawDescGZIP() []byte {
 	return file_oncesig_v1_signer_proto_rawDescData
 }
 
-var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Refusal)(nil),               // 0: oncesig.v1.Refusal
 	(*SignRequest)(nil),           // 1: oncesig.v1.SignRequest
@@ -4295,16 +4371,17 @@ var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*FreezeRequest)(nil),         // 38: oncesig.v1.FreezeRequest
 	(*FreezeResponse)(nil),        // 39: oncesig.v1.FreezeResponse
 	(*GetFreezesResponse)(nil),    // 40: oncesig.v1.GetFreezesResponse
-	(*FreezeState)(nil),           // 41: oncesig.v1.FreezeState
-	(*GetStatusRequest)(nil),      // 42: oncesig.v1.GetStatusRequest
-	(*GetCoordinatorRequest)(nil), // 43: oncesig.v1.GetCoordinatorRequest
-	(*Coordinator)(nil),           // 44: oncesig.v1.Coordinator
-	(*GetManifestRequest)(nil),    // 45: oncesig.v1.GetManifestRequest
-	(*Manifest)(nil),              // 46: oncesig.v1.Manifest
-	(*GetSignedStateRequest)(nil), // 47: oncesig.v1.GetSignedStateRequest
-	(*SignedState)(nil),           // 48: oncesig.v1.SignedState
-	(*PartyFile)(nil),             // 49: oncesig.v1.PartyFile
-	(*structpb.Struct)(nil),       // 50: google.protobuf.Struct
+	(*Clock)(nil),                 // 41: oncesig.v1.Clock
+	(*FreezeState)(nil),           // 42: oncesig.v1.FreezeState
+	(*GetStatusRequest)(nil),      // 43: oncesig.v1.GetStatusRequest
+	(*GetCoordinatorRequest)(nil), // 44: oncesig.v1.GetCoordinatorRequest
+	(*Coordinator)(nil),           // 45: oncesig.v1.Coordinator
+	(*GetManifestRequest)(nil),    // 46: oncesig.v1.GetManifestRequest
+	(*Manifest)(nil),              // 47: oncesig.v1.Manifest
+	(*GetSignedStateRequest)(nil), // 48: oncesig.v1.GetSignedStateRequest
+	(*SignedState)(nil),           // 49: oncesig.v1.SignedState
+	(*PartyFile)(nil),             // 50: oncesig.v1.PartyFile
+	(*structpb.Struct)(nil),       // 51: google.protobuf.Struct
 }
 var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	1,  // 0: oncesig.v1.SignBatchRequest.requests:type_name -> oncesig.v1.SignRequest
@@ -4330,57 +4407,58 @@ var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	0,  // 20: oncesig.v1.SigningVerdict.refusal:type_name -> oncesig.v1.Refusal
 	37, // 21: oncesig.v1.FreezeRequest.keys:type_name -> oncesig.v1.FreezeTarget
 	32, // 22: oncesig.v1.FreezeResponse.receipts:type_name -> oncesig.v1.Voucher
-	41, // 23: oncesig.v1.GetFreezesResponse.states:type_name -> oncesig.v1.FreezeState
+	42, // 23: oncesig.v1.GetFreezesResponse.states:type_name -> oncesig.v1.FreezeState
 	32, // 24: oncesig.v1.GetFreezesResponse.vouchers:type_name -> oncesig.v1.Voucher
-	49, // 25: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
-	49, // 26: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
-	1,  // 27: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
-	3,  // 28: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
-	17, // 29: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
-	6,  // 30: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
-	8,  // 31: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
-	9,  // 32: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
-	11, // 33: oncesig.v1.Signer.ListJobs:input_type -> oncesig.v1.ListJobsRequest
-	20, // 34: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
-	23, // 35: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
-	25, // 36: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
-	27, // 37: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
-	29, // 38: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
-	30, // 39: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
-	34, // 40: oncesig.v1.Signer.MaySign:input_type -> oncesig.v1.MaySignRequest
-	38, // 41: oncesig.v1.Signer.Freeze:input_type -> oncesig.v1.FreezeRequest
-	38, // 42: oncesig.v1.Signer.Thaw:input_type -> oncesig.v1.FreezeRequest
-	38, // 43: oncesig.v1.Signer.GetFreezes:input_type -> oncesig.v1.FreezeRequest
-	42, // 44: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
-	43, // 45: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	45, // 46: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
-	47, // 47: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
-	2,  // 48: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	4,  // 49: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
-	19, // 50: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	7,  // 51: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	7,  // 52: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
-	10, // 53: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
-	12, // 54: oncesig.v1.Signer.ListJobs:output_type -> oncesig.v1.ListJobsResponse
-	21, // 55: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	24, // 56: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	26, // 57: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
-	28, // 58: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	22, // 59: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	31, // 60: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
-	35, // 61: oncesig.v1.Signer.MaySign:output_type -> oncesig.v1.MaySignResponse
-	39, // 62: oncesig.v1.Signer.Freeze:output_type -> oncesig.v1.FreezeResponse
-	39, // 63: oncesig.v1.Signer.Thaw:output_type -> oncesig.v1.FreezeResponse
-	40, // 64: oncesig.v1.Signer.GetFreezes:output_type -> oncesig.v1.GetFreezesResponse
-	50, // 65: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	44, // 66: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	46, // 67: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
-	48, // 68: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
-	48, // [48:69] is the sub-list for method output_type
-	27, // [27:48] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	41, // 25: oncesig.v1.GetFreezesResponse.clocks:type_name -> oncesig.v1.Clock
+	50, // 26: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
+	50, // 27: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
+	1,  // 28: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
+	3,  // 29: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
+	17, // 30: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
+	6,  // 31: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
+	8,  // 32: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
+	9,  // 33: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
+	11, // 34: oncesig.v1.Signer.ListJobs:input_type -> oncesig.v1.ListJobsRequest
+	20, // 35: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
+	23, // 36: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
+	25, // 37: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
+	27, // 38: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
+	29, // 39: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
+	30, // 40: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
+	34, // 41: oncesig.v1.Signer.MaySign:input_type -> oncesig.v1.MaySignRequest
+	38, // 42: oncesig.v1.Signer.Freeze:input_type -> oncesig.v1.FreezeRequest
+	38, // 43: oncesig.v1.Signer.Thaw:input_type -> oncesig.v1.FreezeRequest
+	38, // 44: oncesig.v1.Signer.GetFreezes:input_type -> oncesig.v1.FreezeRequest
+	43, // 45: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
+	44, // 46: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
+	46, // 47: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
+	48, // 48: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
+	2,  // 49: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	4,  // 50: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
+	19, // 51: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	7,  // 52: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	7,  // 53: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
+	10, // 54: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
+	12, // 55: oncesig.v1.Signer.ListJobs:output_type -> oncesig.v1.ListJobsResponse
+	21, // 56: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	24, // 57: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	26, // 58: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
+	28, // 59: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	22, // 60: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	31, // 61: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	35, // 62: oncesig.v1.Signer.MaySign:output_type -> oncesig.v1.MaySignResponse
+	39, // 63: oncesig.v1.Signer.Freeze:output_type -> oncesig.v1.FreezeResponse
+	39, // 64: oncesig.v1.Signer.Thaw:output_type -> oncesig.v1.FreezeResponse
+	40, // 65: oncesig.v1.Signer.GetFreezes:output_type -> oncesig.v1.GetFreezesResponse
+	51, // 66: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	45, // 67: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	47, // 68: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
+	49, // 69: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
+	49, // [49:70] is the sub-list for method output_type
+	28, // [28:49] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_oncesig_v1_signer_proto_init() }
@@ -4407,15 +4485,15 @@ func file_oncesig_v1_signer_proto_init() {
 	file_oncesig_v1_signer_proto_msgTypes[33].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[37].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[38].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[41].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[44].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[42].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_oncesig_v1_signer_proto_rawDesc), len(file_oncesig_v1_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

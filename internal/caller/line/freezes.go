@@ -2,8 +2,12 @@ package line
 
 import (
 	"errors"
+	"maps"
+	"slices"
+	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/freeze"
 	"keelway.example/oncesig/internal/trust/policy"
 )
@@ -37,6 +41,24 @@ func (id *Identity) CheckStates(q *freeze.Query, states freeze.States, vouchers 
 		return errNotShown
 	}
 	return nil
+}
+
+// Now is the owner's time, moved as far as t parties have signed that it is wrong. After a restore, only
+// the time puts a mark above those that were lost. Fewer parties could be lying, and so could the coordinator.
+func (id *Identity) Now(asked time.Time, challenge freeze.Mark, clocks []*pb.Clock) time.Time {
+	m, now := id.keyEpoch(), time.Now()
+	skews := map[ident.Party]time.Duration{}
+	for _, given := range clocks[:min(len(clocks), ident.MaxParties)] {
+		c := freeze.Clock{Party: ident.Party(given.Party), UnixMilli: given.UnixMs}
+		if copy(c.Signature[:], given.Signature); freeze.Timed.By(m, c.Party, c.Digest(m.Cluster().ID, challenge), c.Signature) {
+			skews[c.Party] = c.Skew(asked, now)
+		}
+	}
+	if len(skews) < m.Threshold {
+		return now
+	}
+	sorted := slices.Sorted(maps.Values(skews))
+	return now.Add(max(sorted[len(sorted)-m.Threshold], min(sorted[m.Threshold-1], 0)))
 }
 
 func signaturesIn(vouchers []*pb.Voucher) *freeze.Signatures {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 	"time"
 
@@ -81,11 +82,13 @@ func (d *Desk) Read(q *freeze.Query, call *Call, done func(service.Shown, *servi
 	said := map[ident.Digest]service.Shown{}
 	var last service.Shown
 	var reasons [ident.MaxParties + 1][]string
-	d.start(wire.FreezeCall{Step: wire.FreezeRead, Request: codec.Append(nil, q.Fields)}, call, &poll{
+	d.start(wire.FreezeCall{Step: wire.FreezeRead, Request: codec.Append(nil, q.Fields), Challenge: call.Challenge}, call, &poll{
 		targets: len(q.Targets),
 		hear: func(p ident.Party, m *wire.FreezeReply) bool {
 			digest := m.States.Digest(d.epoch.Cluster().ID, q)
-			last = service.Shown{States: m.States, By: said[digest].By, Clocks: append(said[digest].Clocks, time.UnixMilli(m.Clock))}
+			clock := freeze.Clock{Party: p, UnixMilli: m.Clock, Signature: m.Timed}
+			others := slices.DeleteFunc(said[digest].Clocks, func(c freeze.Clock) bool { return c.Party == p }) // it may have a clone
+			last = service.Shown{States: m.States, By: said[digest].By, Clocks: append(others, clock)}
 			enough := d.collect(freeze.Shown, digest, &last.By, d.epoch.Threshold)(p, m)
 			said[digest], reasons[p] = last, m.Reasons
 			return enough

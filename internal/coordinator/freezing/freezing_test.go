@@ -1,6 +1,7 @@
 package freezing
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -163,5 +164,33 @@ func TestOnlyAnAnswerThatCouldMatterIsWaitedFor(t *testing.T) {
 		if h.Advance(2 * patience); took != c.want {
 			t.Errorf("%s: it took %v", name, took)
 		}
+	}
+}
+
+func TestARefusalNamesTheKeysThatTooFewPartiesHave(t *testing.T) {
+	q := &freeze.Query{Targets: make([]freeze.Target, 4)}
+	honest, liar := wire.FreezeReply{Verdict: wire.FreezeLater, Lacked: []byte{0b1010}}, wire.FreezeReply{Verdict: wire.FreezeLater, Lacked: []byte{0b0111}}
+	var refusal *service.Refusal
+	play(func(d *Desk) {
+		d.Read(q, new(Call), func(_ service.Shown, no *service.Refusal) { refusal = no })
+	}, liar, liar, liar, honest, honest, honest, honest)
+	if parts, told := service.Apart([]int{0, 1, 2, 3}, refusal); !told || fmt.Sprint(parts) != "[[0 2] [1 3]]" {
+		t.Errorf("%v gives %v", refusal, parts)
+	}
+}
+
+func TestAChallengeReachesThePartiesAndTheirClocksComeBack(t *testing.T) {
+	q, call := &freeze.Query{}, &Call{Approval: service.Approval{Challenge: freeze.Mark{7}}}
+	d, h := newDesk()
+	if d.Read(q, call, func(service.Shown, *service.Refusal) {}); h.Outbox[0].Message.(*wire.FreezeCall).Challenge != call.Challenge {
+		t.Error("the party is not given the challenge")
+	}
+	reply := wire.FreezeReply{Clock: 5, Timed: freeze.Signature{6}}
+	var shown service.Shown
+	play(func(d *Desk) {
+		d.Read(q, call, func(s service.Shown, _ *service.Refusal) { shown = s })
+	}, signed(q, reply, reply, reply, reply)...)
+	if len(shown.Clocks) != 4 || shown.Clocks[3] != (freeze.Clock{Party: 4, UnixMilli: 5, Signature: reply.Timed}) {
+		t.Errorf("the clocks are %v", shown.Clocks)
 	}
 }

@@ -60,7 +60,7 @@ func (s *slowParties) States(context.Context, freeze.Query, service.Approval) (s
 	time.Sleep(slowTrip)
 	shown := service.Shown{States: freeze.States{s.held()}}
 	for _, skew := range s.skews {
-		shown.Clocks = append(shown.Clocks, time.Now().Add(skew))
+		shown.Clocks = append(shown.Clocks, freeze.Clock{UnixMilli: time.Now().Add(skew).UnixMilli()})
 	}
 	return shown, nil
 }

@@ -237,6 +237,17 @@ func (c *cell) thawing(names ...any) freeze.Change {
 
 func (n *node) stops(name any) bool { return n.Table.Stops("a", ident.Key{}, fmt.Sprint(name)) }
 
+func TestAPartySignsForItsClockOnAChallenge(t *testing.T) {
+	c := newCell(t)
+	q, challenge := c.freezing(1).Query, freeze.Mark{7}
+	var tags ident.Tags
+	c.tagger.Tags(q.Digest(c.Manifest.Cluster().ID), &tags)
+	reply := c.call(c.nodes[0], wire.FreezeCall{Step: wire.FreezeRead, Client: c.Client.ID(), Tag: tags[0], Request: codec.Append(nil, q.Fields), Challenge: challenge})
+	if !freeze.Timed.By(c.Manifest, 1, freeze.Clock{UnixMilli: reply.Clock}.Digest(c.Manifest.Cluster().ID, challenge), reply.Timed) {
+		t.Errorf("the reply is %+v", reply)
+	}
+}
+
 func TestOnlyAnOwnersChangeIsCertified(t *testing.T) {
 	c := newCell(t)
 	n := c.nodes[0]

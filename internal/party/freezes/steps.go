@@ -197,7 +197,11 @@ func (k *Keeper) read(m *wire.FreezeCall, reply replier) {
 	default:
 		k.holding(&q, reply, func(states freeze.States, _ int) {
 			shown := freeze.Shown.Sign(k.cfg.Secret.Identity(), states.Digest(k.cfg.Cluster.ID, &q))
-			reply(wire.FreezeReply{Clock: max(k.cfg.Disk.Time().UnixMilli(), 0), States: states, Reasons: k.Table.Reasons(&q), Signature: shown})
+			clock := freeze.Clock{UnixMilli: max(k.cfg.Disk.Time().UnixMilli(), 0)}
+			if m.Challenge != (freeze.Mark{}) {
+				clock.Signature = freeze.Timed.Sign(k.cfg.Secret.Identity(), clock.Digest(k.cfg.Cluster.ID, m.Challenge))
+			}
+			reply(wire.FreezeReply{Clock: clock.UnixMilli, Timed: clock.Signature, States: states, Reasons: k.Table.Reasons(&q), Signature: shown})
 		})
 	}
 }

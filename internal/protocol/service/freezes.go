@@ -49,15 +49,15 @@ type Shown struct {
 	By     freeze.Signatures
 	// Reasons has, by a state's index, what most of those parties give as its reason.
 	Reasons map[int]string
-	// Clocks is what those parties' read, which none has signed.
-	Clocks []time.Time
+	// Clocks is what those parties' read.
+	Clocks []freeze.Clock
 }
 
 // Skew is how far the median of all the clocks is ahead of the asker's own, which read asked and answered.
 func (s *Shown) Skew(asked, answered time.Time) time.Duration {
 	skews := []time.Duration{0}
-	for _, at := range s.Clocks {
-		skews = append(skews, max(at.Sub(answered), min(at.Add(time.Millisecond).Sub(asked), 0)))
+	for _, c := range s.Clocks {
+		skews = append(skews, c.Skew(asked, answered))
 	}
 	slices.Sort(skews)
 	return skews[len(skews)/2]

@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/freeze"
 )
 
 // Limits on calls about keys.
@@ -53,6 +54,8 @@ type Approval struct {
 	// Lowest is the coordinator's own addition, or zero. It names the two lowest cells when the coordinator
 	// puts a question to both, so that each need speak only for itself.
 	Lowest [2]ident.Cell
+	// Challenge, unless it is zero, has the parties that show freezes sign for their clocks.
+	Challenge freeze.Mark
 }
 
 // Keys makes and finds keys. It is safe for concurrent use. Methods check their

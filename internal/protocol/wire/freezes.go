@@ -30,7 +30,7 @@ type FreezeStep uint8
 
 // The steps, with the fields that each takes and gives.
 const (
-	FreezeRead        FreezeStep = iota // Client, Tag and Request; States
+	FreezeRead        FreezeStep = iota // Client, Tag, Request and Challenge; States
 	FreezeCertify                       // the same; Signature
 	FreezeStore                         // Records, and for a single one maybe Taken; for a single one, Signature
 	FreezeFetch                         // After; Records, Last and More
@@ -77,6 +77,7 @@ type FreezeCall struct {
 	Party     ident.Party
 	Digest    ident.Digest
 	Signature freeze.Signature
+	Challenge freeze.Mark
 }
 
 // Type implements Message.
@@ -96,6 +97,7 @@ func (m *FreezeCall) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Party)
 	c.Fixed(m.Digest[:])
 	c.Fixed(m.Signature[:])
+	c.Fixed(m.Challenge[:])
 }
 
 // FreezeQuota is the most that one node's unanswered calls may cost at a party (rule 33).
@@ -144,7 +146,8 @@ type FreezeReply struct {
 	Last      ident.Edition // the place of the last of them
 	More      bool
 	Unnamed   int
-	Clock     int64 // with States: the party's, in Unix milliseconds
+	Clock     int64            // with States: the party's, in Unix milliseconds
+	Timed     freeze.Signature // for that, if there was a challenge
 }
 
 // Type implements Message.
@@ -166,4 +169,5 @@ func (m *FreezeReply) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Unnamed)
 	c.Require(m.Unnamed <= MaxFreezeNames)
 	codec.Uint(c, &m.Clock)
+	c.Fixed(m.Timed[:])
 }

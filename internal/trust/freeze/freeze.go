@@ -224,7 +224,26 @@ const (
 	Synced    Statement = "synced"    // of a change that its disk has, and that it obeys
 	Holds     Statement = "holds"     // of the table that its disk has
 	Shown     Statement = "shown"     // of some targets' states in that table
+	Timed     Statement = "timed"     // of its clock, on a challenge
 )
+
+// Clock is a party's time. It is signed if an owner has given a challenge.
+type Clock struct {
+	Party     ident.Party
+	UnixMilli int64
+	Signature Signature
+}
+
+// Digest is what the party signs.
+func (c Clock) Digest(cluster ident.ClusterID, challenge Mark) ident.Digest {
+	return approval.Other(cluster, "clock", binary.BigEndian.AppendUint64(challenge[:], uint64(c.UnixMilli)))
+}
+
+// Skew is the least by which the clock is ahead of the asker's own, which read asked and answered.
+func (c Clock) Skew(asked, answered time.Time) time.Duration {
+	at := time.UnixMilli(c.UnixMilli)
+	return max(at.Sub(answered), min(at.Add(time.Millisecond).Sub(asked), 0))
+}
 
 // Signature is a party's on a statement.
 type Signature [ed25519.SignatureSize]byte

@@ -83,11 +83,23 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 			return nil
 		})
 	}
-	shown, err := ask(ctx, a, q, r.Tags, a.freezer.States)
+	var challenge freeze.Mark
+	if len(r.Tags) > 0 {
+		copy(challenge[:], r.Keys[0].NextMark)
+	}
+	shown, err := ask(ctx, a, q, r.Tags, func(ctx context.Context, q freeze.Query, by service.Approval) (service.Shown, error) {
+		by.Challenge = challenge
+		return a.freezer.States(ctx, q, by)
+	})
 	if err := cmp.Or(err, meanwhile.Wait()); err != nil {
 		return nil, err
 	}
 	reply := &pb.GetFreezesResponse{Vouchers: vouchersFor(r, &shown.By)}
+	for _, c := range shown.Clocks {
+		if challenge != (freeze.Mark{}) {
+			reply.Clocks = append(reply.Clocks, &pb.Clock{Party: uint32(c.Party), UnixMs: c.UnixMilli, Signature: c.Signature[:]})
+		}
+	}
 	next := nextMarks(ctx, q, &shown)
 	for i, s := range shown.States {
 		state, reason := &pb.FreezeState{Frozen: s.Frozen(), Mark: s.Mark[:], NextMark: next[i][:]}, shown.Reasons[i]
