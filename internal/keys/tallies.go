@@ -52,9 +52,7 @@ type shown struct {
 // Tallies is the party's own. It is a step.
 func (k *Holder) Tallies() wire.Tallies {
 	all := wire.Tallies{k.tally(wire.OfKeys, k.RecordedRuns(), k.store.RecordedKeys(), k.LastRun())}
-	if k.copier.Doubts() { // so that any which a coordinator shows it is from before
-		all[0] = wire.Tally{Of: wire.OfKeys, Cell: k.cfg.Self.Cell, Party: k.cfg.Self.Party}
-	}
+	all[0].Unsure = k.copier.Doubts() || !k.copier.Whole()
 	if f := k.freezes(); f.Synced && f.Weight > 0 {
 		all = append(all, k.tally(wire.OfFreezes, f.Weight, 0, ident.Digest{}))
 	}
@@ -178,9 +176,9 @@ func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 	})
 }
 
-// predatesRestore reports whether a tally of keys is one that nobody has signed since: the party's own, or that of its twin in a removed cell.
+// predatesRestore reports whether a tally of keys is one that nobody has given since: a sure one of the party's, or of its twin in a removed cell.
 func (k *Holder) predatesRestore(t wire.Tally) bool {
-	return t.Of == wire.OfKeys && t.Party == k.cfg.Self.Party && k.epochOf(t) == k.revision && (t.Cell == k.cfg.Self.Cell || k.revision.Cell(t.Cell) == nil)
+	return t.Of == wire.OfKeys && !t.Unsure && t.Party == k.cfg.Self.Party && k.epochOf(t) == k.revision && (t.Cell == k.cfg.Self.Cell || k.revision.Cell(t.Cell) == nil)
 }
 
 // reviewRestore ends the doubt about a restore. A note lacks the keys that were made while its coordinator
@@ -199,10 +197,10 @@ func (k *Holder) reviewRestore() {
 
 // mayDeal is an error while labels that have keys may seem free.
 func (k *Holder) mayDeal() error {
-	if k.copier.Doubts() {
-		return succession.ErrUnchecked
+	if err := k.forgotten(wire.OfKeys); err != nil || !k.copier.Doubts() {
+		return err
 	}
-	return k.forgotten(wire.OfKeys)
+	return succession.ErrUnchecked
 }
 
 func (k *Holder) shownBy(peer ident.Peer) *shown {

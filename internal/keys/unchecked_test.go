@@ -181,3 +181,21 @@ func TestOneNoteChecksARestoreAmongPartiesThatHaveKeptTheirKeys(t *testing.T) {
 	n.restartOn(n.first(0), n.unchecked(n.first(0), n.older))
 	n.checkSure(n.coordinator(1))
 }
+
+func TestTheTallyOfAPartyThatWasNeverWholeChecksNoRestore(t *testing.T) {
+	t.Parallel()
+	n := newStaleBackup(t, 1, 1, nil)
+	all, partial := n.parties(), n.unchecked(n.first(0), n.older)
+	must(0, partial.Erase(string(store.RestoreUnchecked)))
+	must(0, store.RestoreUnfinished.Put(partial))
+	n.killAll(all)
+	n.giveUpLost()
+	n.startParty(0, 1, partial)
+	for _, x := range []ident.Party{2, 3} {
+		n.startParty(0, x, memdisk.New(nil))
+	}
+	n.pass(5 * time.Second)
+	n.beat()
+	n.restoreAlone(0, n.older, func() {})
+	n.checkDoubted(n.coordinator(1))
+}

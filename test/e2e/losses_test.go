@@ -97,6 +97,34 @@ func TestNoLabelGetsASecondKeyAfterEveryDiskAndNoteIsLost(t *testing.T) {
 	c.awaitOutput(true, keys[strings.LastIndex(keys[:strings.Index(keys, "\tnewer")], "\n")+1:][:64], 1, "keys", "create", "newer")
 }
 
+func TestARestoreThatFailsMakesNoNoteThatChecksTheNext(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	older, list, restored := c.file("older"), c.file("list"), c.Party(1)
+	c.backup("export", restored, older, "3 keys")
+	c.does("keys", "create", "newer")
+	keys, err := c.Run("keys", "list")
+	c.Must(errors.Join(err, os.WriteFile(list, []byte(keys), 0o600)))
+	c.Kill(c.Parties...)
+	for _, p := range c.Parties {
+		c.Wipe(p)
+	}
+	c.giveUpLostKeys()
+	if out, err := c.Run("backup", "restore", "--config", restored.Config, "--keys", list, older); err == nil {
+		t.Fatal(out)
+	}
+	c.Start(c.Parties...)
+	c.Await(func() error {
+		if c.Status(c.Party(2)).Keys < 3 {
+			return errors.New("the keys have not been copied")
+		}
+		return nil
+	})
+	c.Stop(restored)
+	c.does("backup", "restore", "--config", restored.Config, older)
+	c.Start(restored)
+	c.Await(func() error { return c.refusal("restore with --keys", "keys", "create", "newer", "--timeout", "3s") })
+}
+
 func TestNoLabelGetsASecondKeyAfterARestoreInTheSecondCell(t *testing.T) {
 	c := start(t, twoOfThree(2))
 	all, restored, older, latest := slices.Concat(c.Parties, c.Coordinators), c.Parties[3], c.file("older"), c.file("latest")

@@ -465,6 +465,8 @@ func (d *Desk) dealt(c *creation) {
 	isCrowded := func(m *wire.RunReply) bool { return m.Verdict == wire.KeyCrowded }
 	crowded, others := slices.IndexFunc(c.replies, isCrowded), slices.DeleteFunc(slices.Clone(c.replies), isCrowded)
 	switch {
+	case crowded >= 0 && d.comparison.Blind: // the note may be all that they wait for
+		d.putOff(c, doubt)
 	case len(c.replies)-len(others) >= d.cluster.Threshold && (c.request.Import == nil || doubt != nil): // they lack keys, which may take an operator
 		d.putOff(c, refuse(service.Retry, "party %d says %q", crowded+1, c.replies[crowded].Detail))
 	case crowded >= 0 && doubt != nil:

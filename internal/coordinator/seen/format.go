@@ -37,6 +37,7 @@ type tallyText struct {
 	Keys      uint64       `toml:"keys,omitempty"`
 	Last      textfile.Hex `toml:"last,omitempty"`
 	Signature textfile.Hex `toml:"signature,omitempty"`
+	Unsure    bool         `toml:"unsure,omitempty"`
 }
 
 // cellText has party p at index p-1.
@@ -56,7 +57,7 @@ func encode(memo *facts.Memo) []byte {
 	for _, e := range memo.Tallied() {
 		var lists [wire.TallyKinds][]tallyText
 		for _, t := range e.Tallies {
-			lists[t.Of] = append(lists[t.Of], tallyText{t.Cell, t.Party, t.Count, t.Keys, unlessZero(t.Last[:]), unlessZero(t.Signature[:])})
+			lists[t.Of] = append(lists[t.Of], tallyText{t.Cell, t.Party, t.Count, t.Keys, unlessZero(t.Last[:]), unlessZero(t.Signature[:]), t.Unsure})
 		}
 		b.Epochs = append(b.Epochs, epochText{ID: textfile.ToHex(e.Epoch[:]), Succeeded: e.Succeeded, Keys: lists[wire.OfKeys], Freezes: lists[wire.OfFreezes]})
 	}
@@ -93,7 +94,7 @@ func (x epochText) tallied() (e facts.Tallied, _ error) {
 	err := x.ID.Into(e.Epoch[:], "id")
 	for of, list := range [][]tallyText{wire.OfKeys: x.Keys, wire.OfFreezes: x.Freezes} {
 		for _, text := range list {
-			t := wire.Tally{Of: wire.TallyOf(of), Cell: text.Cell, Party: text.Party, Count: text.Count, Keys: text.Keys}
+			t := wire.Tally{Of: wire.TallyOf(of), Cell: text.Cell, Party: text.Party, Count: text.Count, Keys: text.Keys, Unsure: text.Unsure}
 			if t.Party > ident.MaxParties {
 				return e, fmt.Errorf("there is no party %d", t.Party)
 			}

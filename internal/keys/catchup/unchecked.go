@@ -27,7 +27,7 @@ func (c *Copier) vouches(s *source) bool {
 	return c.wholeNow(s) && !s.state.Doubts && c.has(s, s.total) && c.manifest.Cell(s.peer.Cell) != nil
 }
 
-// reviewUnchecked takes the doubt before the party has copied any key, so that it signs no tally that a new note could show it again.
+// reviewUnchecked takes the doubt before the party has copied any key, so that no tally that it gives could pass for a check.
 // A twin's own doubt is taken at first hand in the cell that makes keys, since only that one is sure to be shown its tallies.
 func (c *Copier) reviewUnchecked(needsWord bool) {
 	doubts := func(s *source) bool { return s.state != nil && s.state.Doubts && c.manifest.Cell(s.peer.Cell) != nil }

@@ -96,6 +96,7 @@ func (m *Memo) Noted(epoch *manifest.Manifest) wire.Noted {
 
 // Raise takes a tally in the place of its operator's lower ones. Its party must have met those of some comparison.
 // Those of the keys in the cell that makes them stand apart, since only its own can show a restored party that a note is from before.
+// For that reason too, an unsure one never takes the place of a sure one.
 func (m *Memo) Raise(epoch ident.ClusterID, maker ident.Cell, t wire.Tally, met Comparison) (risen bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -103,14 +104,17 @@ func (m *Memo) Raise(epoch ident.ClusterID, maker ident.Cell, t wire.Tally, met 
 	alike := func(held wire.Tally) bool {
 		return held.Of == t.Of && held.Party == t.Party && (t.Of != wire.OfKeys || (held.Cell == maker) == (t.Cell == maker))
 	}
-	stands := func(held wire.Tally) bool {
-		order := cmp.Or(cmp.Compare(held.Count, t.Count), cmp.Compare(held.Keys, t.Keys))
-		return alike(held) && (order > 0 || order == 0 && held.Signature != wire.Tally{}.Signature)
+	order := func(held wire.Tally) int {
+		return cmp.Or(cmp.Compare(held.Count, t.Count), cmp.Compare(held.Keys, t.Keys))
 	}
+	stands := func(held wire.Tally) bool {
+		return alike(held) && (t.Unsure || !held.Unsure) && (order(held) > 0 || order(held) == 0 && held.Signature != wire.Tally{}.Signature)
+	}
+	yields := func(held wire.Tally) bool { return alike(held) && (held.Unsure || !t.Unsure) && order(held) <= 0 }
 	if met.recalls != m.recalls || t.Count == 0 || max(t.Count, t.Keys) > math.MaxInt64 || slices.ContainsFunc(e.Tallies, stands) { // TOML holds no more
 		return false
 	}
-	e.Tallies = append(slices.DeleteFunc(slices.Clone(e.Tallies), alike), t)
+	e.Tallies = append(slices.DeleteFunc(slices.Clone(e.Tallies), yields), t)
 	if t.Of == wire.OfKeys {
 		e.rises++
 	}

@@ -38,6 +38,8 @@ type Tally struct {
 	// ones, but an older disk or backup lacks the latest. So restoring and copying keep it last.
 	Last      ident.Digest
 	Signature [ed25519.SignatureSize]byte // zero in a note of release 0.7.0 or before
+	// Unsure says that its party may have lacked keys. Such a tally can show a loss, but checks no restore. It is not signed.
+	Unsure bool
 }
 
 func (t *Tally) statement(c *codec.Codec) {
@@ -76,13 +78,16 @@ func (all *Tallies) Fields(c *codec.Codec) {
 	codec.List(c, (*[]Tally)(all), MaxTallies, func(t *Tally, c *codec.Codec) {
 		t.statement(c)
 		c.Fixed(t.Signature[:])
+		c.Bool(&t.Unsure)
 	})
 }
 
 // Mark changes with each of a party's own.
 func (all Tallies) Mark() (sum uint64) {
 	for _, t := range all {
-		sum += t.Count + t.Keys
+		if sum += 2 * (t.Count + t.Keys); t.Unsure {
+			sum++
+		}
 	}
 	return sum
 }

@@ -38,6 +38,7 @@ const (
 //	save NAME                             copies every disk
 //	rollback NODES NAME                   stops them, and puts those disks and policy files back
 //	restore NODES NAME                    stops them, and restores the backup that party 1 exported then
+//	doubt NODES                           gives stopped parties the mark of a restore with no list of keys
 //	wipe NODES                            stops them, and empties their disks
 //	create, freeze, thaw, revoke LABEL c1 a call; with "&" after it, the next step does not wait for its answer
 //	heap c1                               freezes so many paths that a party takes seconds to copy them from a note
@@ -91,7 +92,7 @@ func (s *saga) take(step string) {
 		s.ledger.Hinder()
 	}
 	switch verb, first, second := words[0], words[1], words[2]; verb {
-	case "start", "stop", "cut", "isolate", "slow", "pause", "far", "rollback", "restore", "wipe", "install":
+	case "start", "stop", "cut", "isolate", "slow", "pause", "far", "rollback", "restore", "doubt", "wipe", "install":
 		for _, n := range s.named(first) {
 			s.treat(n, verb, second)
 		}
@@ -155,6 +156,8 @@ func (s *saga) treat(n *node, verb, name string) {
 		for i := 0; n.run != nil && i < len(n.run.stations); i++ {
 			n.run.stations[i].lag = 40 * ms
 		}
+	case "doubt":
+		s.check(store.RestoreUnchecked.Put(n.disk))
 	case "wipe":
 		s.wipe(n)
 	case "rollback":

@@ -157,8 +157,9 @@ func TestASuccessorMissesWhatOnlyTheOldPartiesHave(t *testing.T) {
 		"lost before it": "2-of-3 17067; create a c1; save Y; succeed; rollback e1 Z; rollback c1,c2 Z; start e1,c1,c2; handover c1; restore e1 Y; install c1,c2",
 		"it is not their last": "2-of-3 1; create a c1; save A; rollback e1 Z;" + forget + "create b c1; save B; succeed; handover c1; " +
 			"stop all; rollback e1 A; rollback e1.1.3 B; start e1; rest;" + ask,
-		"they were restored":          "2-of-3 1;" + more + "save B; restore e1 B;" + ask,
-		"they fall short of the note": "2-of-3 1;" + more + "stop c2; install c1; start c1; rest; create a c1",
+		"they were restored":                "2-of-3 1;" + more + "save B; restore e1 B;" + ask,
+		"nothing has checked their restore": "2-of-3 1;" + more + "save B; restore e1 B; doubt e1;" + ask,
+		"they fall short of the note":       "2-of-3 1;" + more + "stop c2; install c1; start c1; rest; create a c1",
 	} {
 		t.Run(name, func(t *testing.T) { retell(t, text) })
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -88,13 +89,16 @@ func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (
 		return nil, err
 	}
 	_ = d.Replace(owner, nil) // its start tries again
+	_, absent := d.Read(string(store.RestoreUnchecked))
+	if err := store.RestoreUnchecked.Put(d); err != nil { // first, since the restore may fail or be cut short
+		return nil, err
+	}
 	report, err := o.Restore(cmd.Context(), os.DirFS(dir), d, known)
 	switch {
-	case err != nil:
-	case known != nil:
+	case report == nil && errors.Is(absent, fs.ErrNotExist): // no key was written
+		err = errors.Join(err, d.Erase(string(store.RestoreUnchecked)))
+	case err == nil && known != nil && len(report.Problems) == 0:
 		err = errors.Join(d.Erase(string(store.RestoreUnchecked)), d.Erase(string(store.CopiedUnchecked)))
-	default:
-		err = store.RestoreUnchecked.Put(d)
 	}
 	return report, err
 }
