@@ -24,9 +24,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [An old epoch that joins two stale copies can hide a key from its successor](merged-histories-hide-key-from-successor.md)
 - [A file of jobs is late on a disk that syncs in 20 ms](file-store-late-on-slower-disk.md)
-- [A handover or a new disk after an unchecked restore gives a label a second key](successor-drops-doubt-of-restore.md)
-- [Removing the lowest cell after an unchecked restore gives a label a second key](removed-cell-drops-doubt-of-restore.md)
-- [Hundreds of the successor's keys keep part of a freeze from the old epoch](many-new-keys-keep-freeze-from-old-epoch.md)
 
 ## Shown to have no fix
 
@@ -399,6 +396,12 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With the notes lost too, a restore outside the lowest cell gave newer labels second keys](restore-in-second-cell-frees-labels.md)
 - [With two cells, a routine restore stops the making of keys](restore-beside-second-cell-makes-no-key.md)
 - [With the coordinators' notes lost too, a restore gave newer labels second keys](unchecked-restore-frees-labels.md)
+- [A handover or a new disk after an unchecked restore gives a label a second key](successor-drops-doubt-of-restore.md)
+- [Removing the lowest cell after an unchecked restore gives a label a second key](removed-cell-drops-doubt-of-restore.md)
+- [Hundreds of the successor's keys keep part of a freeze from the old epoch](many-new-keys-keep-freeze-from-old-epoch.md)
+- [A coordinator's stale note passed for a check of a restore](stale-note-checks-restore.md)
+- [A failed restore made the note that checked the next one](failed-restore-makes-its-own-note.md)
+- [A successor's cell that missed a grant ignored its revocation, if its twins were down or new](returning-cell-has-no-twin-to-ask.md)
 - [One export as root left a backup whose restore was not whole](backup-export-by-root-spoils-restore.md)
 - [A dump that was restored with `--data-only` passed for the store](data-only-dump-signs-again.md)
 - [An export from a party that had not started since its restore left out the successor](export-drops-restored-successor.md)

@@ -8,7 +8,7 @@ Every disk and note is lost, and a party is restored without `--keys`, from a ba
 
 **Tried.** With `mayLeave` refusing too, the handover still ended and the label got a second key, presumably since the other six parties suffice.
 
-**Fix.** The doubt goes wherever the keys are copied. A party that needs others' word for having every key, and hears of a doubt, writes `keys/restore-unchecked-copy` before it copies any. It then signs no tally, deals no key and takes no part in a handover. It drops the file once it has all that a whole party with no doubt lists, so the operator settles the matter at one party. A party that is whole by its own disk also holds a handover up while a peer doubts, unless `--gone` names that peer.
+**Fix.** The doubt goes wherever the keys are copied. A party that needs others' word for having every key, and hears of a doubt, writes `keys/restore-unchecked-copy` before it copies any. It then [calls its tallies unsure](failed-restore-makes-its-own-note.md), deals no key and takes no part in a handover. It drops the file once it has all that a whole party with no doubt lists, so the operator settles the matter at one party. A party that is whole by its own disk also holds a handover up while a peer doubts, unless `--gone` names that peer.
 
 | Rival | Why it lost |
 |---|---|
@@ -16,7 +16,7 @@ Every disk and note is lost, and a party is restored without `--keys`, from a ba
 | Let an unchecked restore make nobody whole | Copies would stay unconfirmed, so labels could not be found. |
 | One file for both kinds of doubt | Either any old disk would end the restored party's own, or the operator would have to visit every party. |
 
-**Cost.** After a loss of the notes, a handover waits for `--keys` too. Coordinators note no tally of keys meanwhile.
+**Cost.** After a loss of the notes, a handover waits for `--keys` too.
 
 **Test.** `TestTheDoubtAboutARestoreOutlastsEveryDisk` and `TestAHandoverWaitsUntilARestoreIsChecked` in `internal/keys`.
 

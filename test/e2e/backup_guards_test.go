@@ -70,7 +70,7 @@ func TestAFreezeThatTheOldEpochRegainsReachesTheSuccessor(t *testing.T) {
 		c.Must(os.RemoveAll(c.keysNote(n) + seen.FreezesSuffix))
 	}
 	c.giveUpLostKeys()
-	c.restoreAll(older)
+	c.restoreAll(older, "--keys", keys) // with no notes, the handover would wait for a list
 	next := c.successor(twoOfThree(1)).own()
 	c.handOver(next)
 

@@ -38,13 +38,13 @@ func (c *cluster) giveUpLostKeys() {
 }
 
 // restoreAll restarts every node, with nothing on the parties' disks but a backup.
-func (c *cluster) restoreAll(backup string) {
+func (c *cluster) restoreAll(backup string, flags ...string) {
 	c.Stop(c.Coordinators...)
 	c.Kill(c.Parties...)
 	for _, p := range c.Parties {
 		c.Wipe(p)
 	}
-	c.does("backup", "restore", "--config", c.Party(1).Config, backup)
+	c.does(append([]string{"backup", "restore", "--config", c.Party(1).Config, backup}, flags...)...)
 	c.Start(slices.Concat(c.Parties, c.Coordinators)...)
 	c.AwaitReady(slices.Concat(c.Parties, c.Coordinators)...)
 }
