@@ -72,6 +72,9 @@ func (n *staleBackup) checkDoubted(via *node) {
 	if o := call(n.network, via.create, wanting("late")); o.code() != service.Retry || !strings.Contains(o.refusal.Message, uncheckedAdvice) {
 		n.t.Fatalf("the label of %v gets %v, %v", n.late.ID, o.value, o.refusal)
 	}
+	if o := n.first(via.peer.Cell).Obstacles(); !strings.Contains(o.Refuses, uncheckedAdvice) {
+		n.t.Fatalf("the party's status has %+v", o)
+	}
 }
 
 // settle takes the operator's way out, at one party alone.

@@ -78,6 +78,8 @@ func (k *Holder) Obstacles() (o status.KeyObstacles) {
 	}
 	err := k.copier.MayMake()
 	switch {
+	case k.copier.Whole() && k.copier.Doubts():
+		o.Refuses = k.mayDeal().Error()
 	case err == nil:
 	case !k.copier.Current() || !k.copier.Whole():
 		o.Refuses = err.Error()

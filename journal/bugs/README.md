@@ -401,6 +401,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Hundreds of the successor's keys keep part of a freeze from the old epoch](many-new-keys-keep-freeze-from-old-epoch.md)
 - [A coordinator's stale note passed for a check of a restore](stale-note-checks-restore.md)
 - [A failed restore made the note that checked the next one](failed-restore-makes-its-own-note.md)
+- [`status` did not say that an unchecked restore stops new keys](status-hides-unchecked-restore.md)
 - [A successor's cell that missed a grant ignored its revocation, if its twins were down or new](returning-cell-has-no-twin-to-ask.md)
 - [One export as root left a backup whose restore was not whole](backup-export-by-root-spoils-restore.md)
 - [A dump that was restored with `--data-only` passed for the store](data-only-dump-signs-again.md)
