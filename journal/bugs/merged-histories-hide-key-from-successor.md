@@ -10,6 +10,8 @@ Every party and every coordinator's note loses key `a`. The cluster makes `b` an
 
 **A fix to try.** With that patch, a repeated handover must also record the estate that it has covered, in something that new disks, cells and backups get. Or, while the estates differ, a coordinator reads the old catalog, and has the old parties sign tallies that name a run with no heir. Meanwhile, `succession run` hands the key over, and the manual says to repeat that whenever the old epoch regains keys.
 
+**Weighed, and not built.** The old parties could keep that record themselves, at a handover's last step. But an old epoch that is restored from an older backup falls short of the notes, and so cannot repeat its handover: the commoner case would still stop the successor's keys. A party could also name the run that was last before it copied another history's, but a new disk or a backup would forget that. So only the reading of the catalog is left.
+
 **Test.** `TestASuccessorMissesAKeyThatTwoStaleCopiesHide` in `internal/testing/sim`.
 
 State: open
