@@ -202,3 +202,20 @@ func TestTheTallyOfAPartyThatWasNeverWholeChecksNoRestore(t *testing.T) {
 	n.restoreAlone(0, n.older, func() {})
 	n.checkDoubted(n.coordinator(1))
 }
+
+// The replica copies from its peers and meets the coordinators' tallies, and only then hears of its twin's doubt.
+func TestNotesCheckARestoreThatAReplicaHearsOfLate(t *testing.T) {
+	t.Parallel()
+	n := newStaleBackup(t, 2, 1, nil)
+	deaf := true
+	n.meddle = func(p *packet) bool {
+		restored, other := p.from.peer, p.to.peer
+		if other.Cell == 1 && other.Party == 1 {
+			restored, other = other, restored
+		}
+		return restored.Cell != 1 || restored.Party != 1 || other.IsParty() && (other.Party != 1 || !deaf)
+	}
+	n.restoreAlone(1, n.latest, func() {})
+	deaf = false
+	n.checkSure(n.coordinator(1))
+}
