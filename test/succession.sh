@@ -192,7 +192,8 @@ after_succession() {
 
 	end_process KILL "${heirs[@]/%/.$new}"
 	rm -r "$top"/*/"data$new"/*
-	as newcomer 'oncesig backup restore --config "$NEXT_ETC/party.toml" "$OFFSITE/epoch$NEW"'
+	# The guide lists a third coordinator, which never runs and so has no note.
+	as newcomer 'oncesig backup restore --keys "$SHARE/epoch$NEW-payments.keys" --config "$NEXT_ETC/party.toml" "$OFFSITE/epoch$NEW"'
 	for who in "${heirs[@]}"; do
 		starting "$who" 'oncesig party --config "$NEXT_ETC/party.toml" >> "node$NEW.log" 2>&1 &'
 	done
