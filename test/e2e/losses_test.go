@@ -38,13 +38,13 @@ func (c *cluster) giveUpLostKeys() {
 }
 
 // restoreAll restarts every node, with nothing on the parties' disks but a backup.
-func (c *cluster) restoreAll(backup string) {
+func (c *cluster) restoreAll(backup string, flags ...string) {
 	c.Stop(c.Coordinators...)
 	c.Kill(c.Parties...)
 	for _, p := range c.Parties {
 		c.Wipe(p)
 	}
-	c.does("backup", "restore", "--config", c.Party(1).Config, backup)
+	c.does(append([]string{"backup", "restore", "--config", c.Party(1).Config, backup}, flags...)...)
 	c.Start(slices.Concat(c.Parties, c.Coordinators)...)
 	c.AwaitReady(slices.Concat(c.Parties, c.Coordinators)...)
 }
@@ -95,6 +95,34 @@ func TestNoLabelGetsASecondKeyAfterEveryDiskAndNoteIsLost(t *testing.T) {
 	c.Start(c.Party(1))
 	c.awaitOutput(true, "newest", 1, "keys", "create", "newest", "--timeout", "3s")
 	c.awaitOutput(true, keys[strings.LastIndex(keys[:strings.Index(keys, "\tnewer")], "\n")+1:][:64], 1, "keys", "create", "newer")
+}
+
+func TestARestoreThatFailsMakesNoNoteThatChecksTheNext(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	older, list, restored := c.file("older"), c.file("list"), c.Party(1)
+	c.backup("export", restored, older, "3 keys")
+	c.does("keys", "create", "newer")
+	keys, err := c.Run("keys", "list")
+	c.Must(errors.Join(err, os.WriteFile(list, []byte(keys), 0o600)))
+	c.Kill(c.Parties...)
+	for _, p := range c.Parties {
+		c.Wipe(p)
+	}
+	c.giveUpLostKeys()
+	if out, err := c.Run("backup", "restore", "--config", restored.Config, "--keys", list, older); err == nil {
+		t.Fatal(out)
+	}
+	c.Start(c.Parties...)
+	c.Await(func() error {
+		if c.Status(c.Party(2)).Keys < 3 {
+			return errors.New("the keys have not been copied")
+		}
+		return nil
+	})
+	c.Stop(restored)
+	c.does("backup", "restore", "--config", restored.Config, older)
+	c.Start(restored)
+	c.Await(func() error { return c.refusal("restore with --keys", "keys", "create", "newer", "--timeout", "3s") })
 }
 
 func TestNoLabelGetsASecondKeyAfterARestoreInTheSecondCell(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -82,7 +83,7 @@ func (c *cell) start(number ident.Cell, p ident.Party, d *memdisk.Disk) *node {
 		Gate:           func() *policy.Gate { return c.Gate(p) },
 		Latest:         func() *manifest.Manifest { return cmp.Or(c.successor, c.Manifest) },
 		Succeeded:      func() bool { return c.successor != nil },
-		Stranger:       func(_ string, _ []ident.Key, done func(*ident.Key, bool)) { done(nil, true) },
+		Strangers:      func(_ string, _ []ident.Key, done func(*big.Int, bool)) { done(new(big.Int), true) },
 		Audit:          func(done func(error), _ ...event.Event) { done(n.auditErr) },
 		Damaged:        func(string) {},
 		Revision:       func() *manifest.Manifest { return cmp.Or(c.revision, c.Manifest) },
@@ -239,6 +240,17 @@ func (c *cell) thawing(names ...any) freeze.Change {
 }
 
 func (n *node) stops(name any) bool { return n.Table.Stops("a", ident.Key{}, fmt.Sprint(name)) }
+
+func TestAPartySignsForItsClockOnAChallenge(t *testing.T) {
+	c := newCell(t)
+	q, challenge := c.freezing(1).Query, freeze.Mark{7}
+	var tags ident.Tags
+	c.tagger.Tags(q.Digest(c.Manifest.Cluster().ID), &tags)
+	reply := c.call(c.nodes[0], wire.FreezeCall{Step: wire.FreezeRead, Client: c.Client.ID(), Tag: tags[0], Request: codec.Append(nil, q.Fields), Challenge: challenge})
+	if !freeze.Timed.By(c.Manifest, 1, freeze.Clock{UnixMilli: reply.Clock}.Digest(c.Manifest.Cluster().ID, challenge), reply.Timed) {
+		t.Errorf("the reply is %+v", reply)
+	}
+}
 
 func TestOnlyAnOwnersChangeIsCertified(t *testing.T) {
 	c := newCell(t)

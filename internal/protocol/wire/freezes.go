@@ -30,7 +30,7 @@ type FreezeStep uint8
 
 // The steps, with the fields that each takes and gives.
 const (
-	FreezeRead        FreezeStep = iota // Client, Tag and Request; States
+	FreezeRead        FreezeStep = iota // Client, Tag, Request and Challenge; States
 	FreezeCertify                       // the same; Signature
 	FreezeStore                         // Records, and for a single one maybe Taken; for a single one, Signature
 	FreezeFetch                         // After; Records, Last and More
@@ -77,6 +77,7 @@ type FreezeCall struct {
 	Party     ident.Party
 	Digest    ident.Digest
 	Signature freeze.Signature
+	Challenge freeze.Mark
 }
 
 // Type implements Message.
@@ -96,6 +97,7 @@ func (m *FreezeCall) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Party)
 	c.Fixed(m.Digest[:])
 	c.Fixed(m.Signature[:])
+	c.Fixed(m.Challenge[:])
 }
 
 // FreezeQuota is the most that one node's unanswered calls may cost at a party (rule 33).
@@ -134,6 +136,7 @@ type FreezeReply struct {
 	Ticket  Ticket
 	Verdict FreezeVerdict
 	Detail  string
+	Lacked  []byte // with a refusal: a big-endian number, with a bit for each target whose key the party lacks
 
 	States    freeze.States
 	Reasons   []string // none, or one for each state; the signature leaves them out
@@ -143,7 +146,8 @@ type FreezeReply struct {
 	Last      ident.Edition // the place of the last of them
 	More      bool
 	Unnamed   int
-	Clock     int64 // with States: the party's, in Unix milliseconds
+	Clock     int64            // with States: the party's, in Unix milliseconds
+	Timed     freeze.Signature // for that, if there was a challenge
 }
 
 // Type implements Message.
@@ -154,6 +158,7 @@ func (m *FreezeReply) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	codec.Uint(c, &m.Verdict)
 	c.String(&m.Detail, MaxDetail)
+	c.Bytes(&m.Lacked, (freeze.MaxItems+7)/8)
 	m.States.Fields(c)
 	codec.List(c, &m.Reasons, freeze.MaxItems, freeze.ReasonFields)
 	c.Fixed(m.Digest[:])
@@ -164,4 +169,5 @@ func (m *FreezeReply) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Unnamed)
 	c.Require(m.Unnamed <= MaxFreezeNames)
 	codec.Uint(c, &m.Clock)
+	c.Fixed(m.Timed[:])
 }
