@@ -1,17 +1,31 @@
-# Marks that are made after a handover reach the successor only through a coordinator that both epochs list
+# Marks that were made after a handover reached the successor only through a coordinator that both epochs list
 
 **Found by** a model's reading of [the fix for the earlier marks](successor-never-gets-the-marks.md).
 
-A gateway signs jobs after `succession run`, and never gets the successor's manifest. It is replaced by one that only the successor lists, and just then the store goes back to before those jobs. They are signed again.
+A gateway signed jobs after `succession run`, and never got the successor's manifest. It was replaced by one that only the successor lists, and just then the store went back to before those jobs. They were signed again.
 
-**Cause.** The epochs' parties have no links to each other, and neither gateway can reach both.
+**Cause.** The epochs' parties have no links to each other. The gateway had heard of the successor from the old parties, and had linked to it for freezes, but polled only the epochs whose manifest was installed.
 
-By reading, earlier marks need such a coordinator too if the old parties have over 2,048 of gateways', as after a dishonest coordinator's flood. The new parties drop the rest, and the handover goes on, since that coordinator could otherwise stop it for good. Carrying the smallest accounts first would spare the honest ones.
+**Fix.** It polls, and carries marks to, every epoch that it has heard of. It waits for a cell of each, so that it shares a party with a gateway that knows only the successor. Two gateways could not do that, and now take no job:
 
-**Weighed.** Old parties could refuse to witness for a gateway that lacks the successor's manifest, but jobs would then stop until every owner had installed it. The successor could refuse until the old epoch has stopped witnessing, which is only at its retirement.
+- One that has just started and is still linking, for 2 s at most.
+- One that was added to the old epoch after the draft, until the successor lists it.
 
-**Left to try.** Have old parties hand the successor's manifest to such a gateway, for polls alone.
+A successor that is down stops no job. It is then as a cell that is cut off, and gets the marks when it returns.
 
-**Test.** `test/open/testdata/campaign/marks-after-handover-need-a-carrier.mjs`.
+**A second hole.** The new parties keep all carried marks in one account of 2,048, and the handover took their overflow for success. So a dishonest coordinator's flood could push out sound stores' marks. The courier now counts first. If they do not fit, it names the largest account, and waits until the successor has removed that coordinator. It leaves out no smaller one. Marks that are carried outside a handover leave it that room, and an overflow holds it up.
 
-State: open
+**Weighed.**
+
+| Option | Why not |
+|---|---|
+| Old parties refuse a gateway that lacks the successor's manifest | Jobs stop until every owner has installed it. |
+| The successor refuses until the old epoch has stopped witnessing | That is only at its retirement. |
+| Carry the smallest accounts first, and drop the rest | A large sound account would go in silence. |
+| A larger account, or one for each first coordinator | A dishonest coordinator can send carried marks too, under any name. |
+
+**Cost.** From step 5 to the retirement, a poll takes as long as the slower epoch.
+
+**Tests.** `TestASuccessorWitnessesAGatewayThatLacksItsManifest` in `test/interop`, `TestMarksWaitForASuccessorWhoseManifestIsNotInstalled` in `internal/coordinator/router`, and `TestAHandoverEndsOnlyWithEveryMarkButARemovedCoordinatorsFlood` in `internal/keys/handover`. The first case is [kept](../cases/marks-after-handover-need-a-carrier.mjs).
+
+State: fixed

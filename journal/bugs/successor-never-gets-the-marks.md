@@ -6,7 +6,7 @@ The coordinator was replaced after a handover. On a stale copy of the store, the
 
 **Cause.** Only a coordinator that both epochs list carried marks, once it had the successor's manifest.
 
-**Fix.** `succession run` has every new party sync the old parties' marks before the handover ends, and again when it is repeated. [Later marks](marks-after-handover-need-a-carrier.md) still need such a coordinator.
+**Fix.** `succession run` has every new party sync the old parties' marks before the handover ends, and again when it is repeated. [Later marks](marks-after-handover-need-a-carrier.md) go there directly.
 
 **Cost.** A handover takes a few more round trips.
 

@@ -448,3 +448,18 @@ func TestASuccessorWitnessesWhatItsPredecessorDid(t *testing.T) {
 	goBack()
 	c.refused("payout", "accept-loss")
 }
+
+// No old party is left for a coordinator to carry marks from.
+func TestASuccessorWitnessesAGatewayThatLacksItsManifest(t *testing.T) {
+	c, goBack := smallJobCluster(t, 1)
+	next := c.Successor(testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}})
+	_, err := c.HandOver(next, "--timeout", "3m")
+	c.Must(err)
+	next.AwaitReady(next.Parties...)
+	c.sign(0, "payout")
+	c.awaitMarks(next.Parties...)
+	c.Kill(c.Parties...)
+	c.MoveTo(next, c.Coordinators...)
+	goBack()
+	c.refused("payout", "accept-loss")
+}

@@ -7,7 +7,7 @@ import (
 )
 
 // A coordinator hears of a successor from the old parties, long before its owner installs that manifest. It links to the new
-// parties at once, so that what it knows holds there, and a freeze can succeed meanwhile (rule 41). It sends them no other call.
+// parties at once, so that what it knows holds there, and a freeze can succeed meanwhile (rule 41). They also witness its job store (rule 40), and get no other call.
 
 // ahead is the epochs that follow the installed one and may sign, newest first.
 type ahead struct {
@@ -33,6 +33,11 @@ func (e *Epochs) lookAhead() {
 		}
 	}
 	e.chain.Store(&c)
+	if len(c.ahead.epochs) > 0 {
+		for _, old := range c.epochs[0].view.Load().all {
+			old.Step(func() { old.machine.Marking().Carry = e.carryMarks })
+		}
+	}
 }
 
 func (a ahead) close() {

@@ -14,49 +14,50 @@ import (
 	"keelway.example/oncesig/internal/trust/mark"
 )
 
-// anchorWait is how much longer than the round trip a poll waits for each cell that can sign, the lowest first, until one witnesses it.
-// Any two gateways that get the same one's answer share a party.
+// anchorWait is how much longer than the round trip a poll waits for each cell that can sign, an epoch's lowest first, until one
+// of that epoch witnesses it. Any two gateways that get the same one's answer share a party, even if one knows no earlier epoch.
 const anchorWait = 150 * time.Millisecond
 
-// ShowMarks shows a store's marks to every cell of every epoch, and returns once one has witnessed them (rule 40).
+// poll is one cell's part in showing some marks.
+type poll struct {
+	verdict chan *service.Refusal
+	until   time.Time
+}
+
+// ShowMarks shows a store's marks to every cell of every epoch, installed or not, and returns once one has witnessed them (rule 40).
 // The gateway has heard that cell's lists by then, and hears the others' when they come. listen is called in the step in which a cell is asked.
 func (e *Epochs) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed, listen func() marking.Ear) error {
-	type poll struct {
-		verdict chan *service.Refusal
-		until   time.Time
+	chain := e.chain.Load()
+	if no := e.missesSuccessor(chain); no != nil {
+		return no
 	}
-	var anchors []poll
-	var cells []*cell
-	for _, x := range slices.Backward(e.chain.Load().epochs) {
-		cells = append(cells, x.view.Load().listed()...)
+	var cells [][]*cell
+	total := 0
+	for _, x := range chain.signing() {
+		listed := x.view.Load().listed()
+		cells, total = append(cells, listed), total+len(listed)
 	}
-	verdicts := make(chan *service.Refusal, len(cells))
-	for _, c := range cells {
-		p := poll{verdict: make(chan *service.Refusal, 1)}
-		c.Step(func() {
-			p.until = time.Now().Add(c.machine.Marking().Trip() + anchorWait)
-			c.machine.Marking().Show(g, marks, listen(), func(no *service.Refusal) {
-				p.verdict <- no
-				verdicts <- no
+	anchors, verdicts := make([][]poll, len(cells)), make(chan *service.Refusal, total)
+	for epoch := range cells {
+		for _, c := range cells[epoch] {
+			p := poll{verdict: make(chan *service.Refusal, 1)}
+			c.Step(func() {
+				p.until = time.Now().Add(c.machine.Marking().Trip() + anchorWait)
+				c.machine.Marking().Show(g, marks, listen(), func(no *service.Refusal) {
+					p.verdict <- no
+					verdicts <- no
+				})
 			})
-		})
-		if c.able() {
-			anchors = append(anchors, p)
+			if c.able() {
+				anchors[epoch] = append(anchors[epoch], p)
+			}
 		}
 	}
-	for _, p := range anchors {
-		select {
-		case no := <-p.verdict:
-			if no == nil {
-				return nil
-			}
-		case <-time.After(time.Until(p.until)):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	for _, polls := range anchors {
+		awaitOne(polls)
 	}
 	var refusal *service.Refusal
-	for range cells {
+	for range total {
 		select {
 		case no := <-verdicts:
 			if no == nil {
@@ -68,6 +69,32 @@ func (e *Epochs) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark
 		}
 	}
 	return refusal
+}
+
+// awaitOne waits for each poll in turn, until one has succeeded.
+func awaitOne(anchors []poll) {
+	for _, p := range anchors {
+		select {
+		case no := <-p.verdict:
+			if no == nil {
+				return
+			}
+		case <-time.After(time.Until(p.until)):
+		}
+	}
+}
+
+// missesSuccessor refuses a poll that would pass by a successor which may be up, since a gateway there would not hear of its marks.
+func (e *Epochs) missesSuccessor(c *chain) *service.Refusal {
+	installed := c.epochs[0].view.Load().manifest
+	switch next := e.cfg.Note.Memo().Successor(installed.Cluster().ID); {
+	case next == nil || next.FirstCell <= installed.FirstCell:
+	case !e.listedIn(next, installed):
+		return &service.Refusal{Code: service.Retry, Message: "the cluster has a successor, which must witness the job store; have its operators add this coordinator"}
+	case time.Since(c.epochs[0].started) < settling && (len(c.ahead.epochs) == 0 || c.ahead.epochs[0].view.Load().serving() == nil):
+		return &service.Refusal{Code: service.Retry, Message: "this coordinator has just started, and is linking to the cluster's successor; try again shortly"}
+	}
+	return nil
 }
 
 // Relay implements service.Poller.
@@ -89,7 +116,7 @@ func (e *Epochs) Relay(ctx context.Context, store mark.Store, marks []mark.Signe
 
 // carryMarks takes an earlier epoch's marks to the newest, so that they outlast a succession during which their gateways are stopped. It is called in a step.
 func (e *Epochs) carryMarks(page *wire.MarkCopy) {
-	if epochs := e.chain.Load().epochs; len(epochs) > 1 {
+	if epochs := e.chain.Load().signing(); len(epochs) > 1 {
 		for _, c := range epochs[0].view.Load().listed() {
 			go c.Step(func() { c.machine.Marking().Deliver(page) })
 		}

@@ -3,6 +3,7 @@ package router
 import (
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,7 +11,9 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/marking"
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/peers/facts"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
@@ -40,9 +43,13 @@ func linkedEpochs(m *manifest.Manifest, number uint16) (e *Epochs, cells []*cell
 	open := func(ident.Peer, *manifest.Manifest) Station {
 		return scripted{unlinked{hosttest.New(1)}, new(sync.Mutex)}
 	}
-	e = NewEpochs(Config{Number: number, Open: open, Log: slog.New(slog.DiscardHandler)})
+	e = NewEpochs(Config{Number: number, Open: open, Log: slog.New(slog.DiscardHandler), Note: &seen.Note{Facts: new(facts.Memo)}})
 	e.Adopt(m)
-	for _, x := range e.chain.Load().epochs {
+	return e, link(e.chain.Load().epochs)
+}
+
+func link(epochs []*epoch) (cells []*cell) {
+	for _, x := range epochs {
 		v := x.view.Load()
 		for _, c := range v.all {
 			for p := range ident.Party(v.cluster.Parties) {
@@ -51,7 +58,7 @@ func linkedEpochs(m *manifest.Manifest, number uint16) (e *Epochs, cells []*cell
 			c.fitness, cells = able{c.fitness}, append(cells, c)
 		}
 	}
-	return e, cells
+	return cells
 }
 
 // answerAll has a cell's parties reply to the messages of one type, unless reply gives nil, and counts those.
@@ -154,6 +161,63 @@ func TestMarksGoToEveryCellAndWaitAWhileForTheLowest(t *testing.T) {
 					t.Errorf("after %v: %v", time.Since(began), err)
 				}
 				cells[0].Step(func() { cells[0].Station.(scripted).Advance(time.Second) }) // which ends a poll that it has not answered
+			}
+		})
+	}
+}
+
+// hearOf tells a coordinator of a successor, as the old parties do.
+func hearOf(e *Epochs, successor *manifest.Manifest) {
+	e.cfg.Note.Memo().AddFiles([]*manifest.Manifest{e.chain.Load().epochs[0].manifest, successor}, nil)
+}
+
+func TestMarksWaitForASuccessorWhoseManifestIsNotInstalled(t *testing.T) {
+	old := fixture.Seeded(1)
+	next := successorOf(t, old)
+	synctest.Test(t, func(t *testing.T) {
+		e, cells := linkedEpochs(old.Manifest, 1)
+		hearOf(e, next.Manifest)
+		ended := showMarks(t, e)
+		if answerAll(cells[0], synced); <-ended == nil {
+			t.Error("a gateway that has just started did without the successor")
+		}
+		e.lookAhead()
+		ahead := link(e.chain.Load().ahead.epochs)
+		ahead[0].Station.(scripted).Advance(2 * time.Second) // for which it awaits the old epoch's freezes
+		for _, order := range [][]*cell{{cells[0], ahead[0]}, {ahead[0], cells[0]}} {
+			ended = showMarks(t, e)
+			if answerAll(order[0], synced) == 0 || len(ended) > 0 {
+				t.Fatal("one epoch was not asked, or was enough at once")
+			}
+			if answerAll(order[1], synced) == 0 || len(ended) == 0 || <-ended != nil {
+				t.Fatal("both were not enough")
+			}
+		}
+
+		cells[0].Station.(scripted).Advance(time.Second / 2)
+		answerAll(cells[0], func(*wire.FetchMarks) wire.Message { return &wire.MarkCopy{Upto: 1, Marks: make([]wire.KeptMark, 1)} })
+		if answerAll[*wire.MarkCopy](ahead[0], nil) == 0 {
+			t.Error("the successor was given no earlier marks")
+		}
+	})
+}
+
+func TestJobsGoOnWhileASuccessorIsDownButNotWhereItCouldNeverHearOfThem(t *testing.T) {
+	old := fixture.Seeded(1)
+	next := successorOf(t, old)
+	if err := next.Revise(func(c *manifest.Contents) { c.Coordinators = c.Coordinators[:1] }); err != nil {
+		t.Fatal(err)
+	}
+	for number, want := range map[uint16]string{1: "<nil>", 2: "add this coordinator"} {
+		synctest.Test(t, func(t *testing.T) {
+			e, cells := linkedEpochs(old.Manifest, number)
+			hearOf(e, next.Manifest)
+			e.lookAhead()
+			time.Sleep(settling)
+			ended := showMarks(t, e)
+			answerAll(cells[0], synced)
+			if err := <-ended; !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("coordinator %d got %v", number, err)
 			}
 		})
 	}

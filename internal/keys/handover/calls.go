@@ -77,8 +77,11 @@ func (c *calls) Receive(from ident.Peer, m wire.Message) {
 		}
 		c.settle(from, doneWith(m.Ticket))
 	case *wire.MarksKept:
-		if m.Keeping != wire.MarksHeld { // an overflow is some old node's flood, which must not stop the handover
+		switch m.Keeping {
+		case wire.MarksSynced:
 			c.settle(from, doneWith(m.Ticket))
+		case wire.MarksOverflow, wire.MarksRefused:
+			c.settle(from, &wire.HandoverReply{RunReply: wire.RunReply{Ticket: m.Ticket, Verdict: wire.KeyLater, Detail: noRoomForMarks}})
 		}
 	}
 }

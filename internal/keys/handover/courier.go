@@ -66,8 +66,8 @@ type Old struct {
 // their cell numbers tell apart.
 type Courier struct {
 	calls
-	text      []byte // of the successor's manifest
-	revision  uint64 // likewise
+	successor *manifest.Manifest
+	text      []byte // of that
 	old, next epoch
 	known     Old
 	noted     wire.Tallies
@@ -86,7 +86,7 @@ type epoch struct {
 func New(h host.Host, successor *manifest.Manifest, known Old) *Courier {
 	old := successor.Source()
 	c := &Courier{
-		calls: calls{host: h, open: map[wire.Ticket]*call{}}, text: successor.Bytes(), revision: successor.Revision, finished: map[ident.Digest]bool{},
+		calls: calls{host: h, open: map[wire.Ticket]*call{}}, text: successor.Bytes(), successor: successor, finished: map[ident.Digest]bool{},
 		old: epoch{old.Cluster(), old.Cells[0].Number}, next: epoch{successor.Cluster(), successor.Cells[0].Number}, known: known,
 	}
 	c.known.Facts = cmp.Or(known.Facts, new(facts.Memo))
@@ -243,7 +243,7 @@ func (p *pass) list(from int) {
 			ids = append(ids, lot.ID)
 		}
 		query := func(t wire.Ticket, _ ident.Peer) wire.Message {
-			return &wire.HeldQuery{Ticket: t, Revision: p.revision, Sources: ids}
+			return &wire.HeldQuery{Ticket: t, Revision: p.successor.Revision, Sources: ids}
 		}
 		p.askAll(p.receivers, query, p.again, func(replies []*wire.HandoverReply) {
 			if why := unfounded(replies); why != "" {
@@ -323,9 +323,9 @@ func (p *pass) work() {
 	case p.ended == 0 && p.endorsers() < p.old.Threshold:
 		p.vet(0)
 	case p.counted < len(p.receivers):
-		p.carryMarks(p.agreeing, 0, p.close)
+		p.carryMarks(p.agreeing, 0, nil, p.close)
 	default:
-		p.carryMarks(p.agreeing, 0, p.end)
+		p.carryMarks(p.agreeing, 0, nil, p.end)
 	}
 }
 

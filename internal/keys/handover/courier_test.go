@@ -3,6 +3,7 @@ package handover
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -20,6 +21,9 @@ type epochs struct {
 	listed int // the furthest that any list has come
 	dealt  int // runs
 	marks  int // that were delivered before the end
+
+	flood []wire.KeptMark // in each old party's list, before its two other marks
+	full  bool            // the new parties have no room for marks
 }
 
 func (e *epochs) answer(m wire.Message) wire.Message {
@@ -46,8 +50,15 @@ func (e *epochs) answer(m wire.Message) wire.Message {
 			*deals++
 		}
 	case *wire.FetchMarks:
-		return &wire.MarkCopy{Ticket: m.Ticket, Upto: m.After + 1, More: m.After == 0, Marks: make([]wire.KeptMark, 1)}
+		page := []wire.KeptMark{{Account: wire.MarkAccount{Coordinator: 9}}} // which has been removed
+		if int(m.After) < len(e.flood) {
+			page = e.flood[m.After:][:wire.MaxCopiedMarks]
+		}
+		return &wire.MarkCopy{Ticket: m.Ticket, Upto: m.After + uint64(len(page)), More: int(m.After) <= len(e.flood), Marks: page}
 	case *wire.MarkCopy:
+		if e.full {
+			return &wire.MarksKept{Ticket: m.Ticket, Keeping: wire.MarksOverflow}
+		}
 		if !e.ended {
 			e.marks += len(m.Marks)
 		}
@@ -75,7 +86,8 @@ func (e *epochs) list(from int, r *wire.HandoverReply) {
 	e.listed = max(e.listed, end)
 }
 
-func TestALongListIsHandedOverPartByPart(t *testing.T) {
+// begin returns a courier that has asked its first questions. Both epochs list coordinator 1.
+func begin(t *testing.T) (*Courier, *hosttest.Host) {
 	random := rand.NewChaCha8([32]byte{})
 	old, err := fixture.New(random, 2, 3, 1, frost.FROST3)
 	if err != nil {
@@ -91,8 +103,39 @@ func TestALongListIsHandedOverPartByPart(t *testing.T) {
 		c.LinkUp(ident.Peer{Cell: c.old.cell, Party: p})
 		c.LinkUp(ident.Peer{Cell: c.next.cell, Party: p})
 	}
-	parties := &epochs{deals: make([]int, 2*listedAtOnce+5)}
 	h.Advance(pause)
+	return c, h
+}
+
+func TestAHandoverEndsOnlyWithEveryMarkButARemovedCoordinatorsFlood(t *testing.T) {
+	floodOf := func(coordinator uint16) []wire.KeptMark {
+		flood := make([]wire.KeptMark, wire.MaxAccountMarks)
+		for i := range flood {
+			flood[i].Account.Coordinator = coordinator
+			binary.BigEndian.PutUint32(flood[i].Store[:], uint32(i+1))
+		}
+		return flood
+	}
+	for trouble, parties := range map[string]*epochs{"no more marks": {full: true}, "that coordinator 1 has brought": {flood: floodOf(1)}, "": {flood: floodOf(2)}} {
+		c, h := begin(t)
+		for parties.deals = make([]int, 1); len(h.Outbox) > 0; {
+			sent := h.Outbox[0]
+			h.Outbox = h.Outbox[1:]
+			c.Receive(sent.To, parties.answer(sent.Message))
+		}
+		others := 0
+		if trouble == "" {
+			others = 2 * c.old.Parties * c.next.Parties
+		}
+		if p := c.Progress(); !strings.Contains(p.Trouble, trouble) || p.Ended != (trouble == "") || parties.ended != p.Ended || parties.marks != others {
+			t.Errorf("want %q, got %+v after %d marks", trouble, p, parties.marks)
+		}
+	}
+}
+
+func TestALongListIsHandedOverPartByPart(t *testing.T) {
+	c, h := begin(t)
+	parties := &epochs{deals: make([]int, 2*listedAtOnce+5)}
 	for len(h.Outbox) > 0 {
 		sent := h.Outbox[0]
 		h.Outbox = h.Outbox[1:]

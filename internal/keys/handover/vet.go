@@ -21,7 +21,7 @@ func (p *pass) vet(i int) {
 		return
 	}
 	query := func(t wire.Ticket, _ ident.Peer) wire.Message {
-		return &wire.HeldQuery{Ticket: t, Revision: p.revision, Policy: true}
+		return &wire.HeldQuery{Ticket: t, Revision: p.successor.Revision, Policy: true}
 	}
 	p.askAll(p.receivers[i:i+1], query, p.again, func(own []*wire.HandoverReply) {
 		show := func(t wire.Ticket, _ ident.Peer) wire.Message {

@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	// quota is the most marks in one account. A store that is no longer used leaves one or two.
-	quota = 2048
+	quota = wire.MaxAccountMarks
 	// hearsayQuota is for all of those that came from peers, since a broken one can name any account.
 	hearsayQuota = 8 * quota
 )
@@ -20,6 +19,8 @@ type entry struct {
 	wire.KeptMark
 	// hearsay keeps a peer from using up the quota that a coordinator has for itself.
 	hearsay bool
+	// unasked is carried outside a handover. It leaves room for all that a handover brings.
+	unasked bool
 	place   uint64
 }
 
@@ -92,7 +93,11 @@ func (l *list) add(e entry) bool {
 		}
 		e.Account, e.hearsay = wire.MarkAccount{}, false
 	}
-	if !replaces && (len(l.stores[e.Store]) >= wire.MaxStoreMarks || l.charged[e.account()] >= quota || e.hearsay && l.hearsay >= hearsayQuota) {
+	room := quota
+	if e.Account.Carried && !e.unasked {
+		room = 2 * quota
+	}
+	if !replaces && (len(l.stores[e.Store]) >= wire.MaxStoreMarks || l.charged[e.account()] >= room || e.hearsay && l.hearsay >= hearsayQuota) {
 		return false
 	}
 	l.last++

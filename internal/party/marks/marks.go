@@ -312,7 +312,7 @@ func (k *Keeper) copy(l *link, m *wire.MarkCopy) {
 	for _, kept := range m.Marks {
 		e := entry{KeptMark: kept, hearsay: l.IsParty()}
 		if !l.IsParty() {
-			e.Account = wire.MarkAccount{Coordinator: l.Coordinator, Carried: true}
+			e.Account, e.unasked = wire.MarkAccount{Coordinator: l.Coordinator, Carried: true}, m.Ticket == 0
 		}
 		if !k.list.has(&e) {
 			news = append(news, e)
@@ -328,7 +328,8 @@ func (k *Keeper) copy(l *link, m *wire.MarkCopy) {
 	}, func() {
 		l.checks--
 		for _, e := range news {
-			if !k.list.catchUp(e) && !e.Writer.OfClient() { // or a client could stop other stores, and a handover
+			outdated := !l.IsParty() && len(k.list.stores[e.Store]) >= wire.MaxStoreMarks // if it does not fit
+			if !k.list.catchUp(e) && !e.Writer.OfClient() && !outdated {                  // or one store could stop others, and a handover
 				l.dropped |= setOf(e.Store)
 			}
 		}

@@ -383,6 +383,46 @@ func TestACoordinatorCarriesMarksToALaterEpoch(t *testing.T) {
 	}
 }
 
+func TestAFloodThatWasCarriedLeavesAHandoverItsRoom(t *testing.T) {
+	n := newNetwork(t, 0)
+	n.stop(5, 6, 7)
+	c, to := n.coordinator(0, 1), n.party(0, 1)
+	var reply wire.Keeping
+	n.lost = func(from, _ ident.Peer, m wire.Message) bool {
+		if kept, ok := m.(*wire.MarksKept); ok {
+			reply = kept.Keeping
+		}
+		page, copied := m.(*wire.MarkCopy)
+		return copied && from.IsParty() && len(page.Marks) > 0 // which only saves time
+	}
+	n.show(c)
+	carry := func(ticket wire.Ticket, count int, of func(int) (*mark.Key, mark.Mark)) wire.Keeping {
+		page := &wire.MarkCopy{Ticket: ticket}
+		for i := range count {
+			key, m := of(i)
+			if page.Marks = append(page.Marks, wire.KeptMark{Store: key.Store(), Signed: key.Sign(m, nil)}); len(page.Marks) == wire.MaxCopiedMarks || i == count-1 {
+				c.host.Send(to.Peer, page)
+				n.wait(10 * time.Millisecond)
+				page = &wire.MarkCopy{Ticket: ticket}
+			}
+		}
+		return reply
+	}
+	stores := func(name string) func(int) (*mark.Key, mark.Mark) {
+		return func(i int) (*mark.Key, mark.Mark) { return mark.NewKey(name + strconv.Itoa(i/128)), markOf(i, 1) }
+	}
+	carry(0, wire.MaxAccountMarks+1, stores("flood"))
+	if carry(1, wire.MaxStoreMarks+1, func(i int) (*mark.Key, mark.Mark) { return key, markOf(i, 1) }) != wire.MarksSynced {
+		t.Error("a store that has more than its share would stop the handover")
+	}
+	if carry(1, wire.MaxAccountMarks-wire.MaxStoreMarks, stores("sound")) != wire.MarksSynced {
+		t.Error("the flood has taken the handover's room")
+	}
+	if carry(1, 1, stores("more")) != wire.MarksOverflow {
+		t.Error("that room has no end")
+	}
+}
+
 func TestNobodyElseAddsOrDropsAStoresMarks(t *testing.T) {
 	n := newNetwork(t, 0)
 	c, stranger := n.coordinator(0, 1), n.coordinator(0, 2)

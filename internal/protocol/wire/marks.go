@@ -20,11 +20,13 @@ func init() {
 	register[MarkCopy](true)
 }
 
-// The most marks that a gateway shows at once, that a party keeps for one store, and that one copy holds.
+// The most marks that a gateway shows at once, that a party keeps for one store and for one coordinator, and that one copy holds.
+// A store that is no longer used leaves one or two.
 const (
-	MaxShownMarks  = 8
-	MaxStoreMarks  = 256
-	MaxCopiedMarks = 64
+	MaxShownMarks   = 8
+	MaxStoreMarks   = 256
+	MaxAccountMarks = 2048
+	MaxCopiedMarks  = 64
 )
 
 // ShowMarks gives a party a gateway's latest marks, and asks for those of that store which it has taken since a place in its list.
