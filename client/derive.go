@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"regexp"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
@@ -11,25 +10,13 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// Derive returns the ID of an Ed25519 key's child at a path. It calls nobody. A path is
-// 1 to 128 bytes of text, as a label is. The parent must be a key that CreateKeys
-// made: a child has no children that the cluster can sign with.
+// Derive returns the ID of a key's child at a path. It calls nobody. An ID does not show its curve, so c must be
+// the cluster's. A path is 1 to 128 bytes of text, as a label is, and on [Secp256k1] as in docs/use/bitcoin.md.
+// The parent must be a key that CreateKeys made: a child has no children that the cluster can sign with.
 //
 // It refuses a path from which other programs might derive another child: one with a
 // character that Unicode 15.0 lacks, or with over 30 combining marks in a row.
 // SignDerived and Result.Valid still take such a path.
-//
-// An ID does not show its curve, so it also refuses a Taproot path. Name the curve with [Curve.Derive].
-func (k KeyID) Derive(path string) (KeyID, error) {
-	if taprootPath.MatchString(path) {
-		return KeyID{}, invalid("curve", errors.New("this is a Taproot path, so name the curve: client.Secp256k1.Derive for Bitcoin"))
-	}
-	return Ed25519.Derive(k, path)
-}
-
-var taprootPath = regexp.MustCompile(`^(m/)?([0-9]+['h]?/)*tr(:|$)`)
-
-// Derive is [KeyID.Derive] for a key on either curve. A path on [Secp256k1] is as in docs/use/bitcoin.md.
 func (c Curve) Derive(parent KeyID, path string) (KeyID, error) {
 	child, err := c.child(parent, path)
 	if err != nil {

@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
-	"fmt"
 	"os"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -14,24 +14,22 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 func TestNoAddressIsDerivedFromACharacterOfALaterUnicode(t *testing.T) {
 	key := keyOf(apitest.NewCluster(t))
-	want(t, second(key.Derive("Zoe\u0308")), nil)
-	want(t, second(key.Derive("\U00011382\U000113c9")), client.ErrInvalid)
+	want(t, second(client.Ed25519.Derive(key, "Zoe\u0308")), nil)
+	want(t, second(client.Ed25519.Derive(key, "\U00011382\U000113c9")), client.ErrInvalid)
 }
 
-func TestNoBitcoinKeyGetsAnEd25519Child(t *testing.T) {
-	var fault error
-	for x := range byte(255) {
-		key := client.KeyID{0: 1, 1: x}
-		if second(client.Secp256k1.Derive(key, "0/5")) == nil && second(key.Derive("0/5")) == nil {
-			fault = fmt.Errorf("%v is a key on both curves, and no curve is asked for", key)
+// One Bitcoin key in 16 is an Ed25519 key too, so an ID can give no other by itself.
+func TestNoChildIsDerivedWithoutACurve(t *testing.T) {
+	id := reflect.TypeFor[client.KeyID]()
+	for method := range id.Methods() {
+		if method.Type.NumOut() > 0 && method.Type.Out(0) == id {
+			t.Errorf("KeyID.%s must guess the curve", method.Name)
 		}
 	}
-	known.Bug(t, "some-bitcoin-keys-pass-for-ed25519", fault)
 }
 
 var update = flag.Bool("update", false, "rewrite "+derivedPath)

@@ -35,7 +35,7 @@ function judge(body: string) {
     const { job: name, key, path, message } = JSON.parse(body);
     const job = { job: name, key, path, message: Buffer.from(message, "base64") };
     const { from, to, lamports } = parse(job.message);
-    if (from !== (path === undefined ? key : deriveKey(key, path))) throw new Error("the key is not the payer");
+    if (from !== (path === undefined ? key : deriveKey(key, path, "ed25519"))) throw new Error("the key is not the payer");
     if (!allowed.has(to)) throw new Error(`${addressOf(to)} is not on the allow-list`);
     return { job, cost: lamports + fee, approval: approver.approve(job) };
   } catch (error) {

@@ -23,7 +23,7 @@ const { ONCESIG_URL = "", ONCESIG_TOKEN = "", ONCESIG_JOB_SPACE, APPROVER_URL = 
 const file = process.argv[2];
 const name = basename(file);
 const { key, path, to, lamports } = JSON.parse(fs.readFileSync(file, "utf8"));
-const payer = path === undefined ? key : deriveKey(key, path);
+const payer = path === undefined ? key : deriveKey(key, path, "ed25519");
 const chain = new Chain(SOLANA_URL);
 const oncesig = new Client({ urls: ONCESIG_URL, token: ONCESIG_TOKEN, jobSpace: ONCESIG_JOB_SPACE });
 // What is stored in place of a signature, for a draft that can never be paid.

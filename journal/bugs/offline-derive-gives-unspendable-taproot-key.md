@@ -8,7 +8,7 @@ For half of all keys, `deriveKey(parent, "0/5/tr")` returned an Ed25519 point, w
 
 **Fix.** With no curve named, all three SDKs refuse a Taproot path. On Ed25519 they refuse a parent outside the prime-order subgroup, which 15 of 16 Bitcoin keys are.
 
-An ID does not show its curve, so one Bitcoin key in 16 still gets an Ed25519 child at a path with no `tr`, such as `0/5`. That path is as ordinary on Ed25519, so only demanding the curve of every caller would close it. It names no address.
+An ID does not show its curve, so one Bitcoin key in 16 still got an Ed25519 child at a path with no `tr`, such as `0/5`. That path is as ordinary on Ed25519, so the curve is [now demanded of every caller](some-bitcoin-keys-pass-for-ed25519.md).
 
 **Cost.** An Ed25519 path such as `tr` or `7/tr` needs its curve named. Deriving takes one more scalar multiplication.
 

@@ -103,7 +103,7 @@ func TestWhatIsRevokedReadsNoJob(t *testing.T) {
 
 	derived := client.Job{ID: "derived", Key: c.Keys[0].ID, Path: new("alice"), Message: message}
 	c.signsJob(guest, derived)
-	child, err := derived.Key.Derive("alice")
+	child, err := client.Ed25519.Derive(derived.Key, "alice")
 	c.Must(err)
 	c.amend(c.Parties, disable(client.Key{ID: child}))
 	c.deniedTheJob("a disabled child", guest, derived)
@@ -232,7 +232,7 @@ func TestWhatIsRevokedGetsNoFinishedSignJob(t *testing.T) {
 		return second(worker.SignJob(t.Context(), store, client.Job{ID: path, Key: c.Keys[0].ID, Path: &path, Message: message}))
 	}
 	c.Must(errors.Join(sign("alice"), sign("bob")))
-	child, err := c.Keys[0].ID.Derive("alice")
+	child, err := client.Ed25519.Derive(c.Keys[0].ID, "alice")
 	c.Must(err)
 	c.amend(c.Parties, disable(client.Key{ID: child}))
 	c.denied("a disabled child", sign("alice"))

@@ -59,7 +59,7 @@ func TestRepliesNameTheDerivedKeyAndItsPath(t *testing.T) {
 	c := start(t, dev.Plan{})
 	parent := c.Keys[0].ID
 	derive := func(path string) client.KeyID {
-		child, err := parent.Derive(path)
+		child, err := client.Ed25519.Derive(parent, path)
 		c.Must(err)
 		return child
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -33,12 +34,12 @@ func (c *cluster) find(exports []string, columns string, flags ...string) (found
 
 func TestAnAuditFindsWhoSignedAndWhatBefellAKey(t *testing.T) {
 	c := start(t, testcluster.Options{})
-	client := c.Cluster.Cluster.Client.ID().String()
+	signer := c.Cluster.Cluster.Client.ID().String()
 	old := splitElsewhere(t, 2, 3, 1)
 	importID, files := old.deal(c.Layout, "old", "1,2")
 	old.allow(c.Layout, "old", importID, files)
 	key := old.bringIn(c.Layout, "old", files)[0].ID
-	address, err := key.Derive("a/b")
+	address, err := client.Ed25519.Derive(key, "a/b")
 	c.Must(err)
 	load := c.startLoad()
 	id := string(c.newID(c.api))
@@ -63,8 +64,8 @@ func TestAnAuditFindsWhoSignedAndWhatBefellAKey(t *testing.T) {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}
-	for _, flags := range [][]string{{"--key", address.String()}, {"--key", key.String(), "--since", "1h"}, {"-m", "pay", "--client", client}, {"--request-id", id}} {
-		expect(c.find(exports, "state client address request_id", flags...), fmt.Sprint("signed ", client, " ", address, " ", id))
+	for _, flags := range [][]string{{"--key", address.String()}, {"--key", key.String(), "--since", "1h"}, {"-m", "pay", "--client", signer}, {"--request-id", id}} {
+		expect(c.find(exports, "state client address request_id", flags...), fmt.Sprint("signed ", signer, " ", address, " ", id))
 	}
 	expect(c.find(exports, "state", "--until", "2020-01-31 14:05"))
 	for _, without := range []int{1, 2} {
@@ -80,7 +81,7 @@ func TestAnAuditFindsWhoSignedAndWhatBefellAKey(t *testing.T) {
 	expect(c.find(exports, "state"), slices.Repeat([]string{"signed"}, int(signed))...)
 
 	expect(c.find(exports, "event parties client label detail", "--events", "--key", key.String()),
-		"import {1,2,3,4,5,6,7} "+client+" old-0 ", "policy {3}   version 3 of party 3's policy has: disabled")
+		"import {1,2,3,4,5,6,7} "+signer+" old-0 ", "policy {3}   version 3 of party 3's policy has: disabled")
 	expect(c.find(exports, "event parties group label", "--events", "--key", c.Keys[0].ID.String()), "create {1,2,3,4,5,6,7} default key-1")
 
 	c.awaitOutput(true, "lacks any disabling of a child", 1, append([]string{"audit", "find", "--manifest", c.ManifestPath(), "--events", "--key", key.String()}, exports...)...)

@@ -494,7 +494,7 @@ func TestAnOwnerFreezesByJSONAndByTheCommandLine(t *testing.T) {
 	signed, unsent := c.newID(c.api), c.newID(c.api)
 	_, err := c.api.Sign(t.Context(), signed, key, []byte("pay"))
 	c.Must(err)
-	child, err := key.Derive("x")
+	child, err := client.Ed25519.Derive(key, "x")
 	c.Must(err)
 
 	send("/v1/freeze", one, `"withstands":`)

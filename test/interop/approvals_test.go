@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
@@ -71,7 +72,7 @@ func TestTypeScriptSignsWithoutAGateway(t *testing.T) {
 		t.Fatalf("a shared coordinator took a token: %v", err)
 	}
 
-	child, err := key.Derive("Zoë")
+	child, err := client.Ed25519.Derive(key, "Zoë")
 	cluster.Must(err)
 	readManifest := func() {
 		verified := s.run("", testcluster.Binary(t), "manifest", "verify", "--json", "--manifest", settings.Manifest)

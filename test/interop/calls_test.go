@@ -191,7 +191,7 @@ func (c caller) repeatsATarget() {
 
 func (c caller) listsAnUnknownKey() {
 	targets := c.targets("beside an unknown key", 151)
-	unknown, _ := targets[0].Key.Derive("child")
+	unknown, _ := client.Ed25519.Derive(targets[0].Key, "child")
 	if c.want("^unknown_key: .*"+unknown.String(), c.question("freeze", slices.Insert(slices.Clone(targets), 70, item{Key: unknown})...)) != nil {
 		c.wantStopped(targets)
 	}
@@ -326,10 +326,24 @@ func (c caller) derives() {
 		q.Curve = ""
 		c.want("^invalid: .*name the curve", q)
 	}
-	outside := c.question("derive", item{Key: client.KeyID{5}, Path: "0/5"}) // it is on both curves
+	both := c.question("derive", item{Key: client.KeyID{0: 1, 1: onBothCurves()}, Path: "0/5"})
+	c.want(succeeds, both)
+	both.Curve = ""
+	c.want("^invalid: .*name the curve", both)
+	outside := c.question("derive", item{Key: client.KeyID{5}, Path: "0/5"}) // a point of both curves, but no Ed25519 key
 	c.want(succeeds, outside)
-	outside.Curve = ""
+	outside.Curve = "ed25519"
 	c.want("(?i)^invalid: .*secp256k1", outside)
+}
+
+// onBothCurves is the second byte of an ID that is a key on either.
+func onBothCurves() (x byte) {
+	for ; ; x++ {
+		_, edwards := client.Ed25519.Derive(client.KeyID{0: 1, 1: x}, "0/5")
+		if _, bitcoin := client.Secp256k1.Derive(client.KeyID{0: 1, 1: x}, "0/5"); edwards == nil && bitcoin == nil {
+			return x
+		}
+	}
 }
 
 func (c caller) hasTheWrongCurve() {

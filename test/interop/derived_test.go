@@ -30,7 +30,7 @@ func TestTheVectorsOfDerivedKeys(t *testing.T) {
 	}
 	parent, _ := client.ParseKeyID(parentText[1])
 	for _, row := range rows {
-		if child, err := parent.Derive(row[1]); err != nil || child.String() != row[2] || s.deriveByNoble(parent, row[1]) != row[2] {
+		if child, err := client.Ed25519.Derive(parent, row[1]); err != nil || child.String() != row[2] || s.deriveByNoble(parent, row[1]) != row[2] {
 			t.Errorf("%s gives %v: %v", row[1], child, err)
 		}
 	}
@@ -73,7 +73,7 @@ func TestChildrenSignOnEveryInterfaceWithThreePartiesDown(t *testing.T) {
 		s.run("", "openssl", "pkeyutl", "-verify", "-pubin", "-inkey", pem, "-rawin", "-sigfile", signature, "-in", message)
 		s.run("", oncesig, "verify", "--key", parent.String(), "--path", path, "--in", message, "--signature", signature)
 		found := call(oncesig, "lookup", "--json", id)
-		if again, _ := parent.Derive(found.Path); again != child {
+		if again, _ := client.Ed25519.Derive(parent, found.Path); again != child {
 			t.Errorf("a lookup gives the path %q for %q", found.Path, path)
 		}
 	}

@@ -207,7 +207,7 @@ func TestAnAuditorChecksAGatewaysListAsTheManualSays(t *testing.T) {
 		}
 		return nil
 	})
-	child, err := key.ID.Derive(path)
+	child, err := client.Ed25519.Derive(key.ID, path)
 	cluster.Must(err)
 	s.needPackages("../chains")
 	address := s.run("", "node", "-p", `new (require("../chains/node_modules/@solana/web3.js").PublicKey)(Buffer.from(process.argv[1], "hex")).toBase58()`, child.String())

@@ -133,7 +133,7 @@ func (q question) sdk(s shell) []string {
 	_ = curve.UnmarshalText([]byte(q.Curve))
 	switch one := q.Items[0]; {
 	case q.Call == "derive" && q.Curve == "":
-		return []string{outcomeOf(one.Key.Derive(one.Path))}
+		return nil // Go has no such call
 	case q.Call == "derive":
 		return []string{outcomeOf(curve.Derive(one.Key, one.Path))}
 	case q.Call == "approve":

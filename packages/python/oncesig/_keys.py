@@ -66,7 +66,7 @@ def key_bytes(key: str) -> bytes:
 
 def check_curve_name(curve: Curve) -> None:
     if curve not in ("ed25519", "secp256k1"):
-        raise failure("invalid", 'the curve is "ed25519" or "secp256k1"', "curve")
+        raise failure("invalid", 'name the curve: "ed25519", or "secp256k1" for Bitcoin', "curve")
 
 
 def path_text(path: str) -> bytes:
@@ -78,15 +78,12 @@ def path_text(path: str) -> bytes:
     return text.encode()
 
 
-def derive_key(parent: str, path: str, curve: Curve | None = None) -> str:
+def derive_key(parent: str, path: str, curve: Curve) -> str:
     """Returns the public key, in hex, under which a key's jobs with this path verify. It calls nobody.
 
     The parent must be a key that create_keys made. It refuses a path from which other programs might derive another.
-    An ID does not show its curve, so a Bitcoin key needs "secp256k1".
+    An ID does not show its curve, so name the cluster's.
     """
-    if curve is None and re.match("(m/)?([0-9]+['h]?/)*tr(:|$)", path_text(path).decode()):
-        raise failure("invalid", 'this is a Taproot path, so name the curve: "secp256k1" for Bitcoin', "curve")
-    curve = "ed25519" if curve is None else curve
     check_curve_name(curve)
     if path_text(path).decode().count("\u034f") != path.count("\u034f") or "x" in map(_class_of, path):
         why = "it has a character that Unicode 15.0 lacks, or over 30 combining marks in a row"

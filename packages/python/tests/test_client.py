@@ -570,7 +570,8 @@ def test_keys_are_derived_offline_as_the_go_sdk_derives_them():
         else:
             assert pytest.raises(oncesig.Invalid, oncesig.derive_key, parent, path, curve).value.field == outcome
     for path in (None, 7, "a\ud83d"):
-        pytest.raises(oncesig.Invalid, oncesig.derive_key, KEY, path)
+        pytest.raises(oncesig.Invalid, oncesig.derive_key, KEY, path, "ed25519")
+    pytest.raises(TypeError, oncesig.derive_key, KEY, "0")
     pytest.raises(oncesig.Invalid, oncesig.derive_key, KEY, "0", "bitcoin")
 
 

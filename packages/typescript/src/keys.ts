@@ -58,12 +58,11 @@ let lastParent: string | undefined;
 /**
  * Returns the public key, in hex, under which a key's jobs with this path verify. It calls nobody. The parent
  * must be a key that `createKeys` made. It refuses a path from which other programs might derive another key.
- * An ID does not show its curve, so a Bitcoin key needs "secp256k1".
+ * An ID does not show its curve, so name the cluster's.
  */
-export function deriveKey(parent: string, path: string, named?: Curve): string {
-  const [text, curve] = [pathText(path).toString(), named ?? "ed25519"];
+export function deriveKey(parent: string, path: string, curve: Curve): string {
+  const text = pathText(path).toString();
   checkCurveName(curve);
-  if (!named && /^(m\/)?([0-9]+['h]?\/)*tr(:|$)/.test(text)) throw failure("invalid", 'this is a Taproot path, so name the curve: "secp256k1" for Bitcoin', "curve");
   if ([...path].some((character) => classOf(character) === "x") || text.split("\u034f").length !== path.split("\u034f").length) {
     throw failure("invalid", "programs may disagree on this path's key: it has a character that Unicode 15.0 lacks, or over 30 combining marks in a row", "path");
   }
@@ -78,7 +77,7 @@ export function deriveKey(parent: string, path: string, named?: Curve): string {
 }
 
 export function checkCurveName(curve: Curve) {
-  if (!["ed25519", "secp256k1"].includes(curve)) throw failure("invalid", 'the curve is "ed25519" or "secp256k1"', "curve");
+  if (!["ed25519", "secp256k1"].includes(curve)) throw failure("invalid", 'name the curve: "ed25519", or "secp256k1" for Bitcoin', "curve");
 }
 
 export function derive(parent: string, path: string, curve: Curve = "ed25519"): string {

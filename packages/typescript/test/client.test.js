@@ -353,8 +353,8 @@ test("keys are derived offline as the Go SDK derives them", () => {
     if (outcome.length === 64) assert.equal(oncesig.deriveKey(parent, path, curve), outcome);
     else assert.throws(() => oncesig.deriveKey(parent, path, curve), (error) => error instanceof oncesig.Invalid && error.field === outcome, line);
   }
-  for (const path of [undefined, 7, "a\ud83d"]) assert.throws(() => oncesig.deriveKey(key, path), oncesig.Invalid);
-  assert.throws(() => oncesig.deriveKey(key, "0", "bitcoin"), oncesig.Invalid);
+  for (const path of [undefined, 7, "a\ud83d"]) assert.throws(() => oncesig.deriveKey(key, path, "ed25519"), oncesig.Invalid);
+  for (const curve of [undefined, "bitcoin"]) assert.throws(() => oncesig.deriveKey(key, "0", curve), oncesig.Invalid);
 });
 
 const secretOf = (root) => `root = '${root}'\ncheck = '${createHmac("sha256", Buffer.from(root, "hex")).update("\x13check client secret").digest("hex").slice(0, 16)}'`;

@@ -8,5 +8,5 @@ assert.match(error.message, /derived key/);
 const parent = await client.findKey("other");
 const job = { job: "newcomer's first", key: parent.id, path: "newcomer", message: Buffer.from("pay 5") };
 const signature = await client.sign(job);
-assert.ok(oncesig.verify(oncesig.deriveKey(parent.id, job.path), job.message, signature));
+assert.ok(oncesig.verify(oncesig.deriveKey(parent.id, job.path, "ed25519"), job.message, signature));
 console.log(...error.absent, Buffer.from(signature).toString("hex"));

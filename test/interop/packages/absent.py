@@ -13,5 +13,5 @@ assert "derived key" in error.message
 parent = client.find_key("other")
 job = oncesig.Job("newcomer's first", parent.id, b"pay 5", "newcomer")
 signature = client.sign(job)
-assert oncesig.verify(oncesig.derive_key(parent.id, "newcomer"), job.message, signature)
+assert oncesig.verify(oncesig.derive_key(parent.id, "newcomer", "ed25519"), job.message, signature)
 print(*error.absent, signature.hex())

@@ -78,7 +78,7 @@ async def ask_in_tasks() -> list[object]:
 def ask() -> list[object]:
     match q["call"]:
         case "derive":
-            return [derive_key(jobs[0].key, items[0]["path"], *([q["curve"]] if "curve" in q else []))]
+            return [derive_key(jobs[0].key, items[0]["path"], q.get("curve"))]
         case "approve":
             secret = Path(q["secret"]).read_text()
             return [Approver(secret=secret, manifest=q["verified"], client=q["client"]).approve(jobs[0])]
