@@ -17,7 +17,7 @@ Model testers got a job's second signature in nine ways. In most, the marks were
 | A poll after the commit, and nothing more | The model breaks it: the gateway hears another copy's mark, and answers all the same. |
 | **A poll, and then a look for the marks** | One rule for every answer. The look commits nothing, waits for a commit's turn only among twelve gateways or more, and is skipped when the poll showed no new mark. |
 
-The wait for a poll beside the spend then added nothing, and went. That poll is still sent. If it is lost with the gateway, the store loses the ID's commit, and the spend gets through, a cancel can say `never_signed` of a signature that the parties have and no caller was given. Only a poll before the spend would close that, for one more trip.
+The wait for a poll beside the spend then added nothing, and went. That poll is still sent. If it is lost with the gateway, the store loses the ID's commit, and the spend gets through, a cancel can say `never_signed` of a signature that the parties have and no caller was given. Only a poll before the spend would close that, for one more trip, and [one now does](bugs/never-signed-misses-unwitnessed-id.md).
 
 ## A restore beside busy gateways
 

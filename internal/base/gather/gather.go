@@ -20,6 +20,7 @@ const (
 	// A caller that finds another makes the queue count as shared for so many Gaps.
 	sharedFor = 10
 	// Where one round runs at a time, the next waits for this part of it. Its callers may soon be back, and would otherwise wait for a whole round.
+	// It waits twice that after a small one, when the server has time to spare.
 	returnPart = 8
 	// hurry divides the gaps of a queue that is hurried.
 	hurry = 4
@@ -223,7 +224,11 @@ func (q *Queue[Item, Result]) serve(callers []*caller[Item, Result], count int) 
 	q.quick = min(time.Since(began), q.quick*9/8+time.Millisecond)
 	q.running--
 	if now := time.Now(); q.Rounds == 1 && now.Before(q.shared.Add(now.Sub(q.begun))) && q.next.Before(now) {
-		q.next = now.Add(min(now.Sub(q.begun)/returnPart, q.Gap))
+		wait := now.Sub(q.begun) / returnPart
+		if count <= smallRound {
+			wait *= 2
+		}
+		q.next = now.Add(min(wait, q.Gap))
 	}
 	if o := q.owners[callers[0].owner.name]; o != nil {
 		q.turns.MoveToBack(o.turn) // behind those that have come meanwhile

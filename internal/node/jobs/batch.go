@@ -58,6 +58,7 @@ func (g *Gateway) begin(o *order) {
 func (b *batch) goOn() {
 	for b.record(); b.rounds < maxRounds && b.ctx.Err() == nil && len(b.at(job.Sign, job.Cancel)) > 0; b.record() {
 		b.rounds++
+		b.witnessIDs()
 		b.ask()
 	}
 	b.close()
@@ -221,7 +222,7 @@ func (b *batch) swap(tasks []*task) {
 		}
 		return
 	}
-	enter(service.Witnessing, tasks...) // which those that are held wait for
+	enter(service.Witnessing, tasks...) // which all but cancels now wait for
 	var held []*task
 	var results []Result
 	for i, t := range tasks {
@@ -315,6 +316,17 @@ func keysOf(tasks []*task) []service.GetKey {
 		keys[i] = service.GetKey{ID: t.Key, Path: t.Path}
 	}
 	return keys
+}
+
+// witnessIDs ends the tasks that would sign, unless their rows are settled. Otherwise a copy of the store that lacks an ID could call its job never_signed.
+func (b *batch) witnessIDs() {
+	if tasks := b.at(job.Sign); len(tasks) > 0 {
+		if failure := b.witness(); failure != nil {
+			for _, t := range tasks {
+				b.end(t, *failure)
+			}
+		}
+	}
 }
 
 // round is some calls to the parties.

@@ -1,9 +1,9 @@
 // Package jobs signs under callers' own names, at a gateway (rule 34). A new job takes this path:
 //
 //  1. If there is room, and the parties have just accepted the client, the store binds its name to its content and a request ID.
-//  2. The parties sign that ID.
+//  2. The parties witness that, and some transaction finds all that they have witnessed (rule 40). They then sign the ID.
 //  3. The store takes the signature.
-//  4. The parties witness that, and some transaction finds all that they have witnessed (rule 40).
+//  4. That is witnessed in the same way.
 //  5. The caller gets what the store holds, which may be another worker's.
 //
 // Package job decides each step, and the detours. This one takes the steps, for many jobs at once.

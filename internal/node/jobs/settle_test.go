@@ -19,7 +19,6 @@ import (
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/node/jobs/witness"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/mark"
 )
 
@@ -291,7 +290,11 @@ func TestTwoCopiesOfAStoreGiveAJobOneOutcome(t *testing.T) {
 			}
 			time.Sleep(wait)
 			h.locked(func() { h.stores[1], copied = database{h.stores[0].row, maps.Clone(h.stores[0].marks)}, true })
-			if callers.Wait(); t.Failed() {
+			callers.Wait()
+			if time.Sleep(time.Minute); h.outcome == string(job.NeverSigned) && len(h.signatures) > 0 {
+				t.Error("the job is never_signed, and the parties have signed it")
+			}
+			if t.Failed() {
 				t.Errorf("that was seed %d", seed)
 			}
 			outcomes[h.outcome]++
@@ -371,11 +374,24 @@ func TestAJobWhoseOnlyCommitWasLostUnwitnessedIsNotCalledNeverSigned(t *testing.
 		r := &run{copies: c, Witness: witness.New("ours", dying{c}), at: func() int { return 0 }, slot: make(chan mark.Mark, 1)}
 		r.slot <- mark.Mark{Writer: mark.Writer{255}}
 		c.want("retry", sign(jobs.New(r, "ours", c)))
-		var fault error
-		if cancel(c.gatewayAt(1)).Outcome == job.NeverSigned && len(c.signatures) > 0 {
-			fault = errors.New("the job is never_signed, and the parties have signed it")
+		if c.want("never_signed", cancel(c.gatewayAt(1))); len(c.signatures) > 0 {
+			t.Error("the parties have signed the job")
 		}
-		known.Bug(t, "never-signed-misses-unwitnessed-id", fault)
+	})
+}
+
+// The gateway at the other copy has only just heard the parties, so it binds the name.
+func TestNoCopyOfAStoreSendsAJobThatAnotherHasCalledNeverSigned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCopies(t, 0)
+		stale, w := c.start(func() int { return 1 })
+		if w.Refresh(t.Context()) != nil {
+			t.Fatal("it has not heard the parties")
+		}
+		c.want("never_signed", cancel(c.gatewayAt(0)))
+		if c.want("retry", sign(stale)); c.stores[1].row.ID == "" || len(c.signatures) > 0 {
+			t.Errorf("the copy has ID %q, and the parties have signed %d", c.stores[1].row.ID, len(c.signatures))
+		}
 	})
 }
 

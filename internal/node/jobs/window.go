@@ -75,8 +75,8 @@ func (w *window) fill() {
 	}
 }
 
-// trips is what a job takes however few there are: two writes, a signature and a poll, and their waits for company and for a connection.
-func (w *window) trips() time.Duration { return max(3*w.quickest+w.floor()*5/2, 2*timing.Spacing) }
+// trips is what a job takes however few there are: two writes, a signature and two polls, and their waits for company and for a connection.
+func (w *window) trips() time.Duration { return max(3*w.quickest+w.floor()*3, 3*timing.Spacing) }
 
 // overloaded notes that the coordinator has had no room for a job, whose row is thus wasted.
 func (w *window) overloaded() {

@@ -149,7 +149,7 @@ func TestAFailoverToDistantPartiesIsNoOverload(t *testing.T) {
 		p := newPlant(t, 0, 0)
 		g := jobs.New(p, "ours", p)
 		p.offer(g, 10_000, time.Second)
-		p.locked(func() { p.away = 200 * time.Millisecond })
+		p.locked(func() { p.away = 180 * time.Millisecond }) // and each poll takes up to 20 ms
 		if p.offer(g, 10_000, 2*time.Second); p.inTime != 30_000 {
 			t.Errorf("%d of 30,000 were in time", p.inTime)
 		}
