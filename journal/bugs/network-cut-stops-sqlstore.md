@@ -10,6 +10,6 @@ After 8 s without packets to PostgreSQL, every `SignJob` was refused until `Acce
 
 **Cost.** None.
 
-**Test.** The tester's script, in [the patch](../cases/late-finds.patch), failed four times in five, and holds through ten cuts. The gate has no test of it.
+**Test.** `TestAMarkThatArrivesLateStopsNoSQLStore` in `test/interop`. The tester's script, in [the patch](../cases/late-finds.patch), failed four times in five, and holds through ten cuts.
 
 State: fixed

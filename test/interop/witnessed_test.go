@@ -207,3 +207,34 @@ func TestNoCoordinatorStopsSQLStoreWithAMarkOfItsOwn(t *testing.T) {
 	forged := mark.NewKey("another").Sign(mark.Mark{Number: 1, Time: time.Now().Add(time.Hour).UnixMicro()}, nil)
 	d.must(d.swapWith(d.open("postgres", postgresPort), func(*mark.Signed) mark.Heard { return mark.Heard{forged.Tagged} }))
 }
+
+// A message that timed out in a network cut may still reach the server, after its writer's next.
+func TestAMarkThatArrivesLateStopsNoSQLStore(t *testing.T) {
+	t.Parallel()
+	d, first := startPostgres(t), make(chan string, 1)
+	d.relay(poolerPort, postgresPort, func(sent []byte) bool {
+		const queryHeader = 5
+		if bytes.Contains(sent, []byte("DO UPDATE SET digest")) && len(first) == 0 {
+			first <- string(sent[queryHeader : len(sent)-1])
+		}
+		return true
+	})
+	db := d.open("postgres", poolerPort)
+	var witnessed mark.Heard
+	show := func(own *mark.Signed) mark.Heard {
+		if own != nil {
+			witnessed = append(witnessed, own.Tagged)
+		}
+		return witnessed
+	}
+	parties := &durable.Parties{Show: func(_ context.Context, _ mark.Store, own *mark.Signed) (mark.Heard, error) { return show(own), nil }}
+	for _, job := range []string{"first", "second"} {
+		_, err := sqlstore.New(db).Swap(parties.Into(t.Context()), job, "", client.JobState{RequestID: "id", Signature: []byte("signed")})
+		d.must(err)
+	}
+	if len(first) == 0 || len(witnessed) != 2 || witnessed[0].Writer != witnessed[1].Writer {
+		t.Fatalf("%d messages were kept, and the marks are %v", len(first), witnessed)
+	}
+	d.execute(<-first)
+	d.must(d.swapWith(db, show))
+}
