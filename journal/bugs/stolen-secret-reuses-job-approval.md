@@ -4,7 +4,20 @@
 
 **Cause.** A job's approval covers a hash of its name, and no ID. It gives signatures of that one message only, and [no answer denies them](approval-signs-after-never-signed.md) any more.
 
-**No fix keeps such approvals.** One is made offline, and never expires. All seven hosts may put their disks back to before a cancel, and a thief has its own coordinator. The parties are then in the very state in which the honest job must be signed. Only seats outlast no rollback, so an approval that can die must name a stamp. These were reasoned through, and not built:
+**No fix keeps the promises.** The bug has two halves.
+
+*A second signature.* The thief is the coordinator, and gets the shares of each attempt. It can withhold the first signature, and say that a signer has failed. Any four parties must be able to finish the job, so they sign again. That holds for an approval of one request ID too.
+
+*A signature after the cancel.* The manual promises that an approver works offline, that its approval never expires, and that a job ends whatever happens to the parties. Take two runs, in each of which a job is approved on Monday.
+
+1. Nothing is cancelled. On Tuesday the parties restart, and the honest gateway sends the job.
+2. The job is cancelled. On Tuesday the hosts restart the parties from Sunday's disks, with no other coordinator in reach, and the thief sends the job.
+
+The thief has the gateway's secret, so it sends the same bytes. The parties have the same disks, and no seat of Monday's. They must sign in the first run, and so do in the second. Asking the store is no help, since the thief speaks for it.
+
+With honest hosts, the parties could refuse the second run. But a thief that has the secret before the cancel signs at once, and keeps the signature, which never expires either. So no worker could rely on that refusal, and `withdrawn` would still be the only true answer.
+
+These were weighed:
 
 | Mend | Why not |
 |---|---|
