@@ -23,6 +23,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [An old epoch that joins two stale copies can hide a key from its successor](merged-histories-hide-key-from-successor.md)
+- [Jobs are late at a gateway that is far from its database or from the fourth party](distant-jobs-are-late.md)
 - [A file of jobs is late on a disk that syncs in 20 ms](file-store-late-on-slower-disk.md)
 - [A handover or a new disk after an unchecked restore gives a label a second key](successor-drops-doubt-of-restore.md)
 - [Removing the lowest cell after an unchecked restore gives a label a second key](removed-cell-drops-doubt-of-restore.md)
