@@ -310,18 +310,12 @@ func freezing(id *line.Identity, q freeze.Query, reason string) batchTry[pb.Free
 		reply, err := sendChange(ctx, api, id, freeze.Change{Query: q, Marks: planned, Reason: reason})
 		refusal := line.Explain("", err)
 		mustRead = !overRateLimit(refusal) // or reading again could take each request that the limit allows
-		switch {
-		case errors.Is(refusal, ErrConflict):
+		if errors.Is(refusal, ErrConflict) {
 			return nil, errors.New("the keys were frozen or thawed since they were read") // this try is not late, so another follows
-		case refusal != nil && id != nil && strings.HasSuffix(refusal.Error(), refusalOfMarksIn060):
-			return nil, errors.New("the parties run oncesig 0.6.0, which refuses this release's marks; upgrade them, or freeze with a gateway's token or with 0.6.0")
 		}
 		return reply, err
 	}
 }
-
-// refusalOfMarksIn060 is in other words in every later release.
-const refusalOfMarksIn060 = `says "the keys were frozen or thawed meanwhile"`
 
 func sendChange(ctx context.Context, api pb.SignerClient, id *line.Identity, change freeze.Change) (*pb.FreezeResponse, error) {
 	request, cover := freezeRequest(id, change.Query, change.Digest)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -140,29 +138,6 @@ func TestNoTryOfAFreezeOutlastsItsThaw(t *testing.T) {
 				if s.table.Lacks(&r.Change) {
 					t.Fatalf("bearer %v: try %d would freeze the key again", bearer, i)
 				}
-			}
-		})
-	}
-}
-
-// refusing gives one refusal to every change.
-type refusing struct {
-	showing
-	why string
-}
-
-func (r *refusing) Certify(context.Context, freeze.Change, service.Approval) (*freeze.Record, error) {
-	return nil, &service.Refusal{Code: service.Retry, Message: fmt.Sprintf("too few parties of cell 0 agree: party 1 says %q", r.why)}
-}
-
-func TestAFreezeThatPartiesAreTooOldForNamesTheUpgrade(t *testing.T) {
-	const moved = "the keys were frozen or thawed meanwhile"
-	for why, old := range map[string]bool{moved: true, moved + ", or the marks are not theirs": false} {
-		apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
-			co := cluster.Start(t, 1, apitest.Shared, func(cfg *apiserver.Config) { cfg.Freezer = &refusing{showing{cluster: cluster, signers: 4}, why} })
-			_, err := connect(t, client.Access{Identity: cluster.Identity(t, cluster.Client)}, co).Freeze(t.Context(), "g", client.Target{})
-			if err == nil || strings.Contains(err.Error(), "upgrade them") != old {
-				t.Errorf("%s: %v", why, err)
 			}
 		})
 	}

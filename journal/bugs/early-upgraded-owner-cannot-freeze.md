@@ -10,6 +10,6 @@ With a client's own secret, a newer `keys freeze` got "the keys were frozen or t
 
 **Cost.** None.
 
-**Test.** `TestAFreezeThatPartiesAreTooOldForNamesTheUpgrade` in `client`. The command also gave that refusal at a real cluster of 0.6.0.
+**Test.** The command gave that refusal at a real cluster of 0.6.0. The words and their test went in 0.9.0, whose SDK is not for those parties.
 
 State: fixed

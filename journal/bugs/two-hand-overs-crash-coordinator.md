@@ -6,6 +6,6 @@
 
 **Fix.** That caller is a pointer, as all others are.
 
-**Test.** `TestACallerThatTakesAndHandsOverItsTriesGetsOneSignature` in `test/e2e`.
+**Test.** Hand-overs have gone, and their test with them. `TestACallWithATryIsRefused` in `internal/node/apiserver` shows that such callers are refused.
 
 State: fixed

@@ -29,7 +29,7 @@ func (c *cluster) rawStream(n *dev.Node) *rawStream {
 	wire, err := pb.NewSignerClient(conn).SignStream(metadata.AppendToOutgoingContext(c.t.Context(), "authorization", "Bearer "+c.Token))
 	c.Must(err)
 	s := &rawStream{cluster: c, wire: wire}
-	if features := s.next().Features; !slices.Contains(features, pb.FeatureTries) {
+	if features := s.next().Features; !slices.Contains(features, pb.FeatureStored) {
 		c.t.Fatalf("the greeting lists %v", features)
 	}
 	return s
@@ -42,7 +42,7 @@ func (s *rawStream) next() *pb.AnswerBatch {
 	return batch
 }
 
-// ask sends a batch of one call or hand-over, again after each retry.
+// ask sends a batch of one call, again after each retry.
 func (s *rawStream) ask(batch *pb.CallBatch) *pb.Answer {
 	for s.Must(s.wire.Send(batch)); ; {
 		for _, answer := range s.next().Answers {
@@ -54,40 +54,22 @@ func (s *rawStream) ask(batch *pb.CallBatch) *pb.Answer {
 	}
 }
 
-// It keeps each rule that release 0.7.0 set for tries, as that release's SDK does.
-func TestACallerThatTakesAndHandsOverItsTriesGetsOneSignature(t *testing.T) {
+func TestAStreamsRepeatGetsTheSameSignatureAndWordThatItIsStored(t *testing.T) {
 	c := start(t, testcluster.Options{})
 	first, second := c.rawStream(c.Coordinators[0]), c.rawStream(c.Coordinators[1])
 	id := string(c.newID(c.api))
-	try := func(number uint32) *pb.Call {
-		return &pb.Call{Ref: uint64(number), RequestId: id, Key: c.Keys[0].ID.String(), Message: []byte("pay"), CallId: 7, Try: number}
+	call := func(sending uint32) *pb.CallBatch {
+		return &pb.CallBatch{Calls: []*pb.Call{{Ref: uint64(sending), RequestId: id, Key: c.Keys[0].ID.String(), Message: []byte("pay"), CallId: 7, Sending: sending}}}
 	}
-	abandoned := first.ask(&pb.CallBatch{Calls: []*pb.Call{try(1)}})
-	c.Must(first.wire.Send(&pb.CallBatch{Abandoned: []*pb.Try{{CallId: 7, Number: 1}}}))
-	taken := second.ask(&pb.CallBatch{Calls: []*pb.Call{try(2)}})
-	c.Must(second.wire.Send(&pb.CallBatch{Taken: []*pb.Try{{CallId: 7, Number: 2}}}))
-	if !taken.Synced || !abandoned.Synced || !bytes.Equal(taken.Signature, abandoned.Signature) {
-		t.Fatalf("the tries got %v and %v", abandoned, taken)
+	given, again := first.ask(call(1)), second.ask(call(2))
+	if !given.Synced || !again.Synced || !bytes.Equal(given.Signature, again.Signature) {
+		t.Fatalf("it got %v and %v", given, again)
 	}
 	// That word does not come if fewer than four parties had the signature when they were asked.
 	c.Await(func() error {
-		second.ask(&pb.CallBatch{Calls: []*pb.Call{try(2)}})
-		if !slices.Contains(second.stored, 2) {
-			return errors.New("the try is not listed as stored")
+		if second.ask(call(2)); !slices.Contains(second.stored, 2) {
+			return errors.New("the call is not listed as stored")
 		}
 		return nil
 	})
-
-	c.Kill(c.Coordinators[1])
-	// After a failover they come many to a batch.
-	c.Must(first.wire.Send(&pb.CallBatch{HandOvers: []*pb.HandOver{{Call: try(3), Signature: taken.Signature}, {Call: try(4), Signature: taken.Signature}}}))
-	for answers := 0; answers < 2; {
-		answers += len(first.next().Answers)
-	}
-	if got := first.ask(&pb.CallBatch{HandOvers: []*pb.HandOver{{Call: try(2), Signature: taken.Signature}}}); !bytes.Equal(got.Signature, taken.Signature) {
-		t.Errorf("its hand-over got %v", got)
-	}
-	if got := first.ask(&pb.CallBatch{HandOvers: []*pb.HandOver{{Call: try(2), Signature: make([]byte, 64)}}}); got.Refusal.GetCode() != "invalid" {
-		t.Errorf("the hand-over of another signature got %v", got)
-	}
 }

@@ -1,4 +1,4 @@
-// Prints the proof of each batch in the vectors' stream, computed from docs/reference/api.md and signer.proto alone.
+// Prints the proof of each batch in the vectors' stream, computed from docs/reference/api.md alone.
 import * as crypto from 'node:crypto';
 import { readFileSync } from 'node:fs';
 
@@ -26,13 +26,8 @@ function call(c) {
   return join(uint(8, kind), g(c.request_id), g(c.key), g(c.path), g(base64(c.tags)), g(base64(c.message)), ...more);
 }
 const calls = (list) => sha256('calls', ...list.map(call));
-const tries = (list) => join(uint(32, list.length), ...list.flatMap((t) => [uint(64, t.call_id), uint(32, t.number)]));
 
-stream.batches.forEach(({ batch: { calls: asked = [], taken = [], abandoned = [], hand_overs: handed = [] } }, i) => {
-  let subject = calls(asked);
-  if (taken.length + abandoned.length + handed.length > 0) {
-    subject = sha256('batch', subject, tries(taken), tries(abandoned), ...handed.flatMap((h) => [calls([h.call]), g(base64(h.signature))]));
-  }
-  const digest = sha256('oncesig1 misc', origin, sha256(subject, uint(64, i + 1), hex(stream.challenge)), 'batch proof');
+stream.batches.forEach(({ batch: { calls: asked = [] } }, i) => {
+  const digest = sha256('oncesig1 misc', origin, sha256(calls(asked), uint(64, i + 1), hex(stream.challenge)), 'batch proof');
   console.log(crypto.createCipheriv('aes-256-cbc', secret, Buffer.alloc(16)).setAutoPadding(false).update(digest).subarray(16).toString('hex'));
 });

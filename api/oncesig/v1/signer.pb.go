@@ -1386,7 +1386,7 @@ type Call struct {
 	Path   *string `protobuf:"bytes,7,opt,name=path,proto3,oneof" json:"path,omitempty"`
 	// Not needed. With it, batches list the call's ref in stored.
 	CallId uint64 `protobuf:"fixed64,8,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
-	// With call_id, it stands for sending.
+	// It must be zero. SDKs before 0.8.0 set it, and get invalid.
 	Try      uint32 `protobuf:"varint,9,opt,name=try,proto3" json:"try,omitempty"`
 	Approval []byte `protobuf:"bytes,10,opt,name=approval,proto3" json:"approval,omitempty"`
 	// How many times the caller has sent this request, this one included. From 2, the coordinator
@@ -1503,113 +1503,7 @@ func (x *Call) GetSending() uint32 {
 	return 0
 }
 
-// Ignored, except by proofs.
-type Try struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CallId        uint64                 `protobuf:"fixed64,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
-	Number        uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Try) Reset() {
-	*x = Try{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Try) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Try) ProtoMessage() {}
-
-func (x *Try) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Try.ProtoReflect.Descriptor instead.
-func (*Try) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Try) GetCallId() uint64 {
-	if x != nil {
-		return x.CallId
-	}
-	return 0
-}
-
-func (x *Try) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-// Not needed. It is served as a repeat of its call, and gets invalid if the ID has another signature.
-type HandOver struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Call          *Call                  `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HandOver) Reset() {
-	*x = HandOver{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HandOver) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HandOver) ProtoMessage() {}
-
-func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
-func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *HandOver) GetCall() *Call {
-	if x != nil {
-		return x.Call
-	}
-	return nil
-}
-
-func (x *HandOver) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
-
-// Up to 1,024 calls, in at most 512 KiB. A batch with all its lists empty is a
+// Up to 1,024 calls, in at most 512 KiB. A batch with none is a
 // ping: some batch comes back at once.
 type CallBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1623,13 +1517,6 @@ type CallBatch struct {
 	// With a client credential, the proof that the client sent this batch on this
 	// stream. Without one, the calls wait in the queue of strangers.
 	Proof []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
-	// Not needed. This list and the next two hold up to 1,024 each, and need the proof if there can be one.
-	// Its subject is then SHA-256("batch" ‖ the calls' subject ‖ tries(taken) ‖ tries(abandoned) ‖ handed ‖ ...).
-	// tries is u32(the list's length), then u64(call_id) ‖ u32(number) for each.
-	// handed is the subject of a hand-over's one call ‖ g(signature).
-	Taken     []*Try      `protobuf:"bytes,5,rep,name=taken,proto3" json:"taken,omitempty"`
-	Abandoned []*Try      `protobuf:"bytes,6,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
-	HandOvers []*HandOver `protobuf:"bytes,7,rep,name=hand_overs,json=handOvers,proto3" json:"hand_overs,omitempty"`
 	// From now on, send a hint with each signature that has one.
 	Hints         bool `protobuf:"varint,8,opt,name=hints,proto3" json:"hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1638,7 +1525,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1537,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1550,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{17}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CallBatch) GetCalls() []*Call {
@@ -1690,27 +1577,6 @@ func (x *CallBatch) GetSentMicros() uint64 {
 func (x *CallBatch) GetProof() []byte {
 	if x != nil {
 		return x.Proof
-	}
-	return nil
-}
-
-func (x *CallBatch) GetTaken() []*Try {
-	if x != nil {
-		return x.Taken
-	}
-	return nil
-}
-
-func (x *CallBatch) GetAbandoned() []*Try {
-	if x != nil {
-		return x.Abandoned
-	}
-	return nil
-}
-
-func (x *CallBatch) GetHandOvers() []*HandOver {
-	if x != nil {
-		return x.HandOvers
 	}
 	return nil
 }
@@ -1745,7 +1611,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1623,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1636,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{18}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answer) GetRef() uint64 {
@@ -1851,7 +1717,7 @@ type AnswerBatch struct {
 	// zero unless hundreds of streams are waiting. Wait that much longer before
 	// trying another coordinator, or the crowd's second tries will swamp them all.
 	SlackMillis uint32 `protobuf:"varint,8,opt,name=slack_millis,json=slackMillis,proto3" json:"slack_millis,omitempty"`
-	// In the first batch: which of tries, stored, cancel and approvals this coordinator serves.
+	// In the first batch: which of stored, cancel and approvals this coordinator serves.
 	Features []string `protobuf:"bytes,9,rep,name=features,proto3" json:"features,omitempty"`
 	// How long a request is expected to take here now; zero if that is not known.
 	ExpectedMicros uint32 `protobuf:"varint,10,opt,name=expected_micros,json=expectedMicros,proto3" json:"expected_micros,omitempty"`
@@ -1873,7 +1739,7 @@ type AnswerBatch struct {
 
 func (x *AnswerBatch) Reset() {
 	*x = AnswerBatch{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1751,7 @@ func (x *AnswerBatch) String() string {
 func (*AnswerBatch) ProtoMessage() {}
 
 func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1764,7 @@ func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerBatch.ProtoReflect.Descriptor instead.
 func (*AnswerBatch) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{19}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AnswerBatch) GetAnswers() []*Answer {
@@ -2015,7 +1881,7 @@ type GetStampRequest struct {
 
 func (x *GetStampRequest) Reset() {
 	*x = GetStampRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +1893,7 @@ func (x *GetStampRequest) String() string {
 func (*GetStampRequest) ProtoMessage() {}
 
 func (x *GetStampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +1906,7 @@ func (x *GetStampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStampRequest.ProtoReflect.Descriptor instead.
 func (*GetStampRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{20}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{18}
 }
 
 // The stamp for new request IDs.
@@ -2053,7 +1919,7 @@ type GetStampResponse struct {
 
 func (x *GetStampResponse) Reset() {
 	*x = GetStampResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +1931,7 @@ func (x *GetStampResponse) String() string {
 func (*GetStampResponse) ProtoMessage() {}
 
 func (x *GetStampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +1944,7 @@ func (x *GetStampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStampResponse.ProtoReflect.Descriptor instead.
 func (*GetStampResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{21}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStampResponse) GetStamp() string {
@@ -2111,7 +1977,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +1989,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2002,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{22}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Key) GetId() string {
@@ -2211,7 +2077,7 @@ type CreateKeysRequest struct {
 
 func (x *CreateKeysRequest) Reset() {
 	*x = CreateKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2089,7 @@ func (x *CreateKeysRequest) String() string {
 func (*CreateKeysRequest) ProtoMessage() {}
 
 func (x *CreateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2102,7 @@ func (x *CreateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeysRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{23}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateKeysRequest) GetLabels() []string {
@@ -2273,7 +2139,7 @@ type CreateKeysResponse struct {
 
 func (x *CreateKeysResponse) Reset() {
 	*x = CreateKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2151,7 @@ func (x *CreateKeysResponse) String() string {
 func (*CreateKeysResponse) ProtoMessage() {}
 
 func (x *CreateKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2164,7 @@ func (x *CreateKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeysResponse.ProtoReflect.Descriptor instead.
 func (*CreateKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{24}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateKeysResponse) GetKeys() []*Key {
@@ -2332,7 +2198,7 @@ type ImportKeysRequest struct {
 
 func (x *ImportKeysRequest) Reset() {
 	*x = ImportKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2210,7 @@ func (x *ImportKeysRequest) String() string {
 func (*ImportKeysRequest) ProtoMessage() {}
 
 func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2223,7 @@ func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKeysRequest.ProtoReflect.Descriptor instead.
 func (*ImportKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{25}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportKeysRequest) GetLot() []byte {
@@ -2398,7 +2264,7 @@ type ImportKeysResponse struct {
 
 func (x *ImportKeysResponse) Reset() {
 	*x = ImportKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2276,7 @@ func (x *ImportKeysResponse) String() string {
 func (*ImportKeysResponse) ProtoMessage() {}
 
 func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2289,7 @@ func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKeysResponse.ProtoReflect.Descriptor instead.
 func (*ImportKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{26}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportKeysResponse) GetKeys() []*Key {
@@ -2452,7 +2318,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2330,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2343,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{27}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListKeysRequest) GetLimit() int32 {
@@ -2529,7 +2395,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2407,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2420,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{28}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2593,7 +2459,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2471,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2484,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{29}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetKeyRequest) GetId() string {
@@ -2658,7 +2524,7 @@ type VouchKeysRequest struct {
 
 func (x *VouchKeysRequest) Reset() {
 	*x = VouchKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2536,7 @@ func (x *VouchKeysRequest) String() string {
 func (*VouchKeysRequest) ProtoMessage() {}
 
 func (x *VouchKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2549,7 @@ func (x *VouchKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchKeysRequest.ProtoReflect.Descriptor instead.
 func (*VouchKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{30}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VouchKeysRequest) GetKeys() []*Key {
@@ -2717,7 +2583,7 @@ type VouchKeysResponse struct {
 
 func (x *VouchKeysResponse) Reset() {
 	*x = VouchKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2595,7 @@ func (x *VouchKeysResponse) String() string {
 func (*VouchKeysResponse) ProtoMessage() {}
 
 func (x *VouchKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2608,7 @@ func (x *VouchKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchKeysResponse.ProtoReflect.Descriptor instead.
 func (*VouchKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{31}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VouchKeysResponse) GetVouchers() []*Voucher {
@@ -2763,7 +2629,7 @@ type Voucher struct {
 
 func (x *Voucher) Reset() {
 	*x = Voucher{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2641,7 @@ func (x *Voucher) String() string {
 func (*Voucher) ProtoMessage() {}
 
 func (x *Voucher) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2654,7 @@ func (x *Voucher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
 func (*Voucher) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{32}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Voucher) GetParty() uint32 {
@@ -2817,7 +2683,7 @@ type SigningKey struct {
 
 func (x *SigningKey) Reset() {
 	*x = SigningKey{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2695,7 @@ func (x *SigningKey) String() string {
 func (*SigningKey) ProtoMessage() {}
 
 func (x *SigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2708,7 @@ func (x *SigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
 func (*SigningKey) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{33}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SigningKey) GetKey() string {
@@ -2877,7 +2743,7 @@ type MaySignRequest struct {
 
 func (x *MaySignRequest) Reset() {
 	*x = MaySignRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2755,7 @@ func (x *MaySignRequest) String() string {
 func (*MaySignRequest) ProtoMessage() {}
 
 func (x *MaySignRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2768,7 @@ func (x *MaySignRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaySignRequest.ProtoReflect.Descriptor instead.
 func (*MaySignRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{34}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MaySignRequest) GetKeys() []*SigningKey {
@@ -2952,7 +2818,7 @@ type MaySignResponse struct {
 
 func (x *MaySignResponse) Reset() {
 	*x = MaySignResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +2830,7 @@ func (x *MaySignResponse) String() string {
 func (*MaySignResponse) ProtoMessage() {}
 
 func (x *MaySignResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +2843,7 @@ func (x *MaySignResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaySignResponse.ProtoReflect.Descriptor instead.
 func (*MaySignResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{35}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MaySignResponse) GetVerdicts() []*SigningVerdict {
@@ -3006,7 +2872,7 @@ type SigningVerdict struct {
 
 func (x *SigningVerdict) Reset() {
 	*x = SigningVerdict{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +2884,7 @@ func (x *SigningVerdict) String() string {
 func (*SigningVerdict) ProtoMessage() {}
 
 func (x *SigningVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +2897,7 @@ func (x *SigningVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningVerdict.ProtoReflect.Descriptor instead.
 func (*SigningVerdict) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{36}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SigningVerdict) GetKey() *SigningKey {
@@ -3069,7 +2935,7 @@ type FreezeTarget struct {
 
 func (x *FreezeTarget) Reset() {
 	*x = FreezeTarget{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +2947,7 @@ func (x *FreezeTarget) String() string {
 func (*FreezeTarget) ProtoMessage() {}
 
 func (x *FreezeTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +2960,7 @@ func (x *FreezeTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeTarget.ProtoReflect.Descriptor instead.
 func (*FreezeTarget) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{37}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FreezeTarget) GetKey() string {
@@ -3149,7 +3015,7 @@ type FreezeRequest struct {
 
 func (x *FreezeRequest) Reset() {
 	*x = FreezeRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3027,7 @@ func (x *FreezeRequest) String() string {
 func (*FreezeRequest) ProtoMessage() {}
 
 func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3040,7 @@ func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeRequest.ProtoReflect.Descriptor instead.
 func (*FreezeRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{38}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FreezeRequest) GetKeys() []*FreezeTarget {
@@ -3220,7 +3086,7 @@ type FreezeResponse struct {
 
 func (x *FreezeResponse) Reset() {
 	*x = FreezeResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3098,7 @@ func (x *FreezeResponse) String() string {
 func (*FreezeResponse) ProtoMessage() {}
 
 func (x *FreezeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3111,7 @@ func (x *FreezeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeResponse.ProtoReflect.Descriptor instead.
 func (*FreezeResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{39}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FreezeResponse) GetWithstands() uint32 {
@@ -3281,7 +3147,7 @@ type GetFreezesResponse struct {
 
 func (x *GetFreezesResponse) Reset() {
 	*x = GetFreezesResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3159,7 @@ func (x *GetFreezesResponse) String() string {
 func (*GetFreezesResponse) ProtoMessage() {}
 
 func (x *GetFreezesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3172,7 @@ func (x *GetFreezesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFreezesResponse.ProtoReflect.Descriptor instead.
 func (*GetFreezesResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{40}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetFreezesResponse) GetStates() []*FreezeState {
@@ -3342,7 +3208,7 @@ type FreezeState struct {
 
 func (x *FreezeState) Reset() {
 	*x = FreezeState{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3220,7 @@ func (x *FreezeState) String() string {
 func (*FreezeState) ProtoMessage() {}
 
 func (x *FreezeState) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3233,7 @@ func (x *FreezeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeState.ProtoReflect.Descriptor instead.
 func (*FreezeState) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{41}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FreezeState) GetFrozen() bool {
@@ -3414,7 +3280,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3292,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3305,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{42}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{40}
 }
 
 // A request for the coordinator's public identity.
@@ -3451,7 +3317,7 @@ type GetCoordinatorRequest struct {
 
 func (x *GetCoordinatorRequest) Reset() {
 	*x = GetCoordinatorRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3329,7 @@ func (x *GetCoordinatorRequest) String() string {
 func (*GetCoordinatorRequest) ProtoMessage() {}
 
 func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3342,7 @@ func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoordinatorRequest.ProtoReflect.Descriptor instead.
 func (*GetCoordinatorRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{43}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{41}
 }
 
 // A coordinator's public identity.
@@ -3497,7 +3363,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3375,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3388,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{44}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Coordinator) GetCluster() string {
@@ -3562,7 +3428,7 @@ type GetManifestRequest struct {
 
 func (x *GetManifestRequest) Reset() {
 	*x = GetManifestRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3574,7 +3440,7 @@ func (x *GetManifestRequest) String() string {
 func (*GetManifestRequest) ProtoMessage() {}
 
 func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3453,7 @@ func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManifestRequest.ProtoReflect.Descriptor instead.
 func (*GetManifestRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{45}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{43}
 }
 
 // A signed manifest. Check that it follows from your own before you use it.
@@ -3601,7 +3467,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3479,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3492,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{46}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Manifest) GetText() string {
@@ -3653,7 +3519,7 @@ type GetSignedStateRequest struct {
 
 func (x *GetSignedStateRequest) Reset() {
 	*x = GetSignedStateRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[47]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3531,7 @@ func (x *GetSignedStateRequest) String() string {
 func (*GetSignedStateRequest) ProtoMessage() {}
 
 func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[47]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3544,7 @@ func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSignedStateRequest.ProtoReflect.Descriptor instead.
 func (*GetSignedStateRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{47}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetSignedStateRequest) GetEpoch() []byte {
@@ -3724,7 +3590,7 @@ type SignedState struct {
 
 func (x *SignedState) Reset() {
 	*x = SignedState{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[48]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3602,7 @@ func (x *SignedState) String() string {
 func (*SignedState) ProtoMessage() {}
 
 func (x *SignedState) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[48]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3615,7 @@ func (x *SignedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedState.ProtoReflect.Descriptor instead.
 func (*SignedState) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{48}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SignedState) GetAcknowledgements() []*PartyFile {
@@ -3788,7 +3654,7 @@ type PartyFile struct {
 
 func (x *PartyFile) Reset() {
 	*x = PartyFile{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[49]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3666,7 @@ func (x *PartyFile) String() string {
 func (*PartyFile) ProtoMessage() {}
 
 func (x *PartyFile) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[49]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3679,7 @@ func (x *PartyFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartyFile.ProtoReflect.Descriptor instead.
 func (*PartyFile) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{49}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PartyFile) GetCell() uint32 {
@@ -4026,24 +3892,15 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\bapproval\x18\n" +
 	" \x01(\fR\bapproval\x12\x18\n" +
 	"\asending\x18\v \x01(\rR\asendingB\a\n" +
-	"\x05_path\"6\n" +
-	"\x03Try\x12\x17\n" +
-	"\acall_id\x18\x01 \x01(\x06R\x06callId\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"N\n" +
-	"\bHandOver\x12$\n" +
-	"\x04call\x18\x01 \x01(\v2\x10.oncesig.v1.CallR\x04call\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa9\x02\n" +
+	"\x05_path\"\xc2\x01\n" +
 	"\tCallBatch\x12&\n" +
 	"\x05calls\x18\x01 \x03(\v2\x10.oncesig.v1.CallR\x05calls\x12\x1c\n" +
 	"\theartbeat\x18\x02 \x01(\bR\theartbeat\x12\x1f\n" +
 	"\vsent_micros\x18\x03 \x01(\x04R\n" +
 	"sentMicros\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\x12%\n" +
-	"\x05taken\x18\x05 \x03(\v2\x0f.oncesig.v1.TryR\x05taken\x12-\n" +
-	"\tabandoned\x18\x06 \x03(\v2\x0f.oncesig.v1.TryR\tabandoned\x123\n" +
-	"\n" +
-	"hand_overs\x18\a \x03(\v2\x14.oncesig.v1.HandOverR\thandOvers\x12\x14\n" +
-	"\x05hints\x18\b \x01(\bR\x05hints\"\xd3\x01\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\x12\x14\n" +
+	"\x05hints\x18\b \x01(\bR\x05hintsJ\x04\b\x05\x10\bR\x05takenR\tabandonedR\n" +
+	"hand_overs\"\xd3\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12-\n" +
@@ -4252,7 +4109,7 @@ func file_oncesig_v1_signer_proto_rawDescGZIP() []byte {
 	return file_oncesig_v1_signer_proto_rawDescData
 }
 
-var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Refusal)(nil),               // 0: oncesig.v1.Refusal
 	(*SignRequest)(nil),           // 1: oncesig.v1.SignRequest
@@ -4269,118 +4126,112 @@ var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*ListJobsResponse)(nil),      // 12: oncesig.v1.ListJobsResponse
 	(*ListedJob)(nil),             // 13: oncesig.v1.ListedJob
 	(*Call)(nil),                  // 14: oncesig.v1.Call
-	(*Try)(nil),                   // 15: oncesig.v1.Try
-	(*HandOver)(nil),              // 16: oncesig.v1.HandOver
-	(*CallBatch)(nil),             // 17: oncesig.v1.CallBatch
-	(*Answer)(nil),                // 18: oncesig.v1.Answer
-	(*AnswerBatch)(nil),           // 19: oncesig.v1.AnswerBatch
-	(*GetStampRequest)(nil),       // 20: oncesig.v1.GetStampRequest
-	(*GetStampResponse)(nil),      // 21: oncesig.v1.GetStampResponse
-	(*Key)(nil),                   // 22: oncesig.v1.Key
-	(*CreateKeysRequest)(nil),     // 23: oncesig.v1.CreateKeysRequest
-	(*CreateKeysResponse)(nil),    // 24: oncesig.v1.CreateKeysResponse
-	(*ImportKeysRequest)(nil),     // 25: oncesig.v1.ImportKeysRequest
-	(*ImportKeysResponse)(nil),    // 26: oncesig.v1.ImportKeysResponse
-	(*ListKeysRequest)(nil),       // 27: oncesig.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),      // 28: oncesig.v1.ListKeysResponse
-	(*GetKeyRequest)(nil),         // 29: oncesig.v1.GetKeyRequest
-	(*VouchKeysRequest)(nil),      // 30: oncesig.v1.VouchKeysRequest
-	(*VouchKeysResponse)(nil),     // 31: oncesig.v1.VouchKeysResponse
-	(*Voucher)(nil),               // 32: oncesig.v1.Voucher
-	(*SigningKey)(nil),            // 33: oncesig.v1.SigningKey
-	(*MaySignRequest)(nil),        // 34: oncesig.v1.MaySignRequest
-	(*MaySignResponse)(nil),       // 35: oncesig.v1.MaySignResponse
-	(*SigningVerdict)(nil),        // 36: oncesig.v1.SigningVerdict
-	(*FreezeTarget)(nil),          // 37: oncesig.v1.FreezeTarget
-	(*FreezeRequest)(nil),         // 38: oncesig.v1.FreezeRequest
-	(*FreezeResponse)(nil),        // 39: oncesig.v1.FreezeResponse
-	(*GetFreezesResponse)(nil),    // 40: oncesig.v1.GetFreezesResponse
-	(*FreezeState)(nil),           // 41: oncesig.v1.FreezeState
-	(*GetStatusRequest)(nil),      // 42: oncesig.v1.GetStatusRequest
-	(*GetCoordinatorRequest)(nil), // 43: oncesig.v1.GetCoordinatorRequest
-	(*Coordinator)(nil),           // 44: oncesig.v1.Coordinator
-	(*GetManifestRequest)(nil),    // 45: oncesig.v1.GetManifestRequest
-	(*Manifest)(nil),              // 46: oncesig.v1.Manifest
-	(*GetSignedStateRequest)(nil), // 47: oncesig.v1.GetSignedStateRequest
-	(*SignedState)(nil),           // 48: oncesig.v1.SignedState
-	(*PartyFile)(nil),             // 49: oncesig.v1.PartyFile
-	(*structpb.Struct)(nil),       // 50: google.protobuf.Struct
+	(*CallBatch)(nil),             // 15: oncesig.v1.CallBatch
+	(*Answer)(nil),                // 16: oncesig.v1.Answer
+	(*AnswerBatch)(nil),           // 17: oncesig.v1.AnswerBatch
+	(*GetStampRequest)(nil),       // 18: oncesig.v1.GetStampRequest
+	(*GetStampResponse)(nil),      // 19: oncesig.v1.GetStampResponse
+	(*Key)(nil),                   // 20: oncesig.v1.Key
+	(*CreateKeysRequest)(nil),     // 21: oncesig.v1.CreateKeysRequest
+	(*CreateKeysResponse)(nil),    // 22: oncesig.v1.CreateKeysResponse
+	(*ImportKeysRequest)(nil),     // 23: oncesig.v1.ImportKeysRequest
+	(*ImportKeysResponse)(nil),    // 24: oncesig.v1.ImportKeysResponse
+	(*ListKeysRequest)(nil),       // 25: oncesig.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),      // 26: oncesig.v1.ListKeysResponse
+	(*GetKeyRequest)(nil),         // 27: oncesig.v1.GetKeyRequest
+	(*VouchKeysRequest)(nil),      // 28: oncesig.v1.VouchKeysRequest
+	(*VouchKeysResponse)(nil),     // 29: oncesig.v1.VouchKeysResponse
+	(*Voucher)(nil),               // 30: oncesig.v1.Voucher
+	(*SigningKey)(nil),            // 31: oncesig.v1.SigningKey
+	(*MaySignRequest)(nil),        // 32: oncesig.v1.MaySignRequest
+	(*MaySignResponse)(nil),       // 33: oncesig.v1.MaySignResponse
+	(*SigningVerdict)(nil),        // 34: oncesig.v1.SigningVerdict
+	(*FreezeTarget)(nil),          // 35: oncesig.v1.FreezeTarget
+	(*FreezeRequest)(nil),         // 36: oncesig.v1.FreezeRequest
+	(*FreezeResponse)(nil),        // 37: oncesig.v1.FreezeResponse
+	(*GetFreezesResponse)(nil),    // 38: oncesig.v1.GetFreezesResponse
+	(*FreezeState)(nil),           // 39: oncesig.v1.FreezeState
+	(*GetStatusRequest)(nil),      // 40: oncesig.v1.GetStatusRequest
+	(*GetCoordinatorRequest)(nil), // 41: oncesig.v1.GetCoordinatorRequest
+	(*Coordinator)(nil),           // 42: oncesig.v1.Coordinator
+	(*GetManifestRequest)(nil),    // 43: oncesig.v1.GetManifestRequest
+	(*Manifest)(nil),              // 44: oncesig.v1.Manifest
+	(*GetSignedStateRequest)(nil), // 45: oncesig.v1.GetSignedStateRequest
+	(*SignedState)(nil),           // 46: oncesig.v1.SignedState
+	(*PartyFile)(nil),             // 47: oncesig.v1.PartyFile
+	(*structpb.Struct)(nil),       // 48: google.protobuf.Struct
 }
 var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	1,  // 0: oncesig.v1.SignBatchRequest.requests:type_name -> oncesig.v1.SignRequest
 	5,  // 1: oncesig.v1.SignBatchResponse.results:type_name -> oncesig.v1.SignResult
 	0,  // 2: oncesig.v1.SignResult.refusal:type_name -> oncesig.v1.Refusal
 	13, // 3: oncesig.v1.ListJobsResponse.jobs:type_name -> oncesig.v1.ListedJob
-	14, // 4: oncesig.v1.HandOver.call:type_name -> oncesig.v1.Call
-	14, // 5: oncesig.v1.CallBatch.calls:type_name -> oncesig.v1.Call
-	15, // 6: oncesig.v1.CallBatch.taken:type_name -> oncesig.v1.Try
-	15, // 7: oncesig.v1.CallBatch.abandoned:type_name -> oncesig.v1.Try
-	16, // 8: oncesig.v1.CallBatch.hand_overs:type_name -> oncesig.v1.HandOver
-	0,  // 9: oncesig.v1.Answer.refusal:type_name -> oncesig.v1.Refusal
-	18, // 10: oncesig.v1.AnswerBatch.answers:type_name -> oncesig.v1.Answer
-	22, // 11: oncesig.v1.CreateKeysResponse.keys:type_name -> oncesig.v1.Key
-	32, // 12: oncesig.v1.CreateKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	22, // 13: oncesig.v1.ImportKeysResponse.keys:type_name -> oncesig.v1.Key
-	22, // 14: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
-	22, // 15: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
-	32, // 16: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	33, // 17: oncesig.v1.MaySignRequest.keys:type_name -> oncesig.v1.SigningKey
-	36, // 18: oncesig.v1.MaySignResponse.verdicts:type_name -> oncesig.v1.SigningVerdict
-	33, // 19: oncesig.v1.SigningVerdict.key:type_name -> oncesig.v1.SigningKey
-	0,  // 20: oncesig.v1.SigningVerdict.refusal:type_name -> oncesig.v1.Refusal
-	37, // 21: oncesig.v1.FreezeRequest.keys:type_name -> oncesig.v1.FreezeTarget
-	32, // 22: oncesig.v1.FreezeResponse.receipts:type_name -> oncesig.v1.Voucher
-	41, // 23: oncesig.v1.GetFreezesResponse.states:type_name -> oncesig.v1.FreezeState
-	32, // 24: oncesig.v1.GetFreezesResponse.vouchers:type_name -> oncesig.v1.Voucher
-	49, // 25: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
-	49, // 26: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
-	1,  // 27: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
-	3,  // 28: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
-	17, // 29: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
-	6,  // 30: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
-	8,  // 31: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
-	9,  // 32: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
-	11, // 33: oncesig.v1.Signer.ListJobs:input_type -> oncesig.v1.ListJobsRequest
-	20, // 34: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
-	23, // 35: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
-	25, // 36: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
-	27, // 37: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
-	29, // 38: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
-	30, // 39: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
-	34, // 40: oncesig.v1.Signer.MaySign:input_type -> oncesig.v1.MaySignRequest
-	38, // 41: oncesig.v1.Signer.Freeze:input_type -> oncesig.v1.FreezeRequest
-	38, // 42: oncesig.v1.Signer.Thaw:input_type -> oncesig.v1.FreezeRequest
-	38, // 43: oncesig.v1.Signer.GetFreezes:input_type -> oncesig.v1.FreezeRequest
-	42, // 44: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
-	43, // 45: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	45, // 46: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
-	47, // 47: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
-	2,  // 48: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	4,  // 49: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
-	19, // 50: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	7,  // 51: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	7,  // 52: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
-	10, // 53: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
-	12, // 54: oncesig.v1.Signer.ListJobs:output_type -> oncesig.v1.ListJobsResponse
-	21, // 55: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	24, // 56: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	26, // 57: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
-	28, // 58: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	22, // 59: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	31, // 60: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
-	35, // 61: oncesig.v1.Signer.MaySign:output_type -> oncesig.v1.MaySignResponse
-	39, // 62: oncesig.v1.Signer.Freeze:output_type -> oncesig.v1.FreezeResponse
-	39, // 63: oncesig.v1.Signer.Thaw:output_type -> oncesig.v1.FreezeResponse
-	40, // 64: oncesig.v1.Signer.GetFreezes:output_type -> oncesig.v1.GetFreezesResponse
-	50, // 65: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	44, // 66: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	46, // 67: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
-	48, // 68: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
-	48, // [48:69] is the sub-list for method output_type
-	27, // [27:48] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	14, // 4: oncesig.v1.CallBatch.calls:type_name -> oncesig.v1.Call
+	0,  // 5: oncesig.v1.Answer.refusal:type_name -> oncesig.v1.Refusal
+	16, // 6: oncesig.v1.AnswerBatch.answers:type_name -> oncesig.v1.Answer
+	20, // 7: oncesig.v1.CreateKeysResponse.keys:type_name -> oncesig.v1.Key
+	30, // 8: oncesig.v1.CreateKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
+	20, // 9: oncesig.v1.ImportKeysResponse.keys:type_name -> oncesig.v1.Key
+	20, // 10: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
+	20, // 11: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
+	30, // 12: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
+	31, // 13: oncesig.v1.MaySignRequest.keys:type_name -> oncesig.v1.SigningKey
+	34, // 14: oncesig.v1.MaySignResponse.verdicts:type_name -> oncesig.v1.SigningVerdict
+	31, // 15: oncesig.v1.SigningVerdict.key:type_name -> oncesig.v1.SigningKey
+	0,  // 16: oncesig.v1.SigningVerdict.refusal:type_name -> oncesig.v1.Refusal
+	35, // 17: oncesig.v1.FreezeRequest.keys:type_name -> oncesig.v1.FreezeTarget
+	30, // 18: oncesig.v1.FreezeResponse.receipts:type_name -> oncesig.v1.Voucher
+	39, // 19: oncesig.v1.GetFreezesResponse.states:type_name -> oncesig.v1.FreezeState
+	30, // 20: oncesig.v1.GetFreezesResponse.vouchers:type_name -> oncesig.v1.Voucher
+	47, // 21: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
+	47, // 22: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
+	1,  // 23: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
+	3,  // 24: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
+	15, // 25: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
+	6,  // 26: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
+	8,  // 27: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
+	9,  // 28: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
+	11, // 29: oncesig.v1.Signer.ListJobs:input_type -> oncesig.v1.ListJobsRequest
+	18, // 30: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
+	21, // 31: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
+	23, // 32: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
+	25, // 33: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
+	27, // 34: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
+	28, // 35: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
+	32, // 36: oncesig.v1.Signer.MaySign:input_type -> oncesig.v1.MaySignRequest
+	36, // 37: oncesig.v1.Signer.Freeze:input_type -> oncesig.v1.FreezeRequest
+	36, // 38: oncesig.v1.Signer.Thaw:input_type -> oncesig.v1.FreezeRequest
+	36, // 39: oncesig.v1.Signer.GetFreezes:input_type -> oncesig.v1.FreezeRequest
+	40, // 40: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
+	41, // 41: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
+	43, // 42: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
+	45, // 43: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
+	2,  // 44: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	4,  // 45: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
+	17, // 46: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	7,  // 47: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	7,  // 48: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
+	10, // 49: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
+	12, // 50: oncesig.v1.Signer.ListJobs:output_type -> oncesig.v1.ListJobsResponse
+	19, // 51: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	22, // 52: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	24, // 53: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
+	26, // 54: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	20, // 55: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	29, // 56: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	33, // 57: oncesig.v1.Signer.MaySign:output_type -> oncesig.v1.MaySignResponse
+	37, // 58: oncesig.v1.Signer.Freeze:output_type -> oncesig.v1.FreezeResponse
+	37, // 59: oncesig.v1.Signer.Thaw:output_type -> oncesig.v1.FreezeResponse
+	38, // 60: oncesig.v1.Signer.GetFreezes:output_type -> oncesig.v1.GetFreezesResponse
+	48, // 61: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	42, // 62: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	44, // 63: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
+	46, // 64: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
+	44, // [44:65] is the sub-list for method output_type
+	23, // [23:44] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_oncesig_v1_signer_proto_init() }
@@ -4398,24 +4249,24 @@ func file_oncesig_v1_signer_proto_init() {
 	file_oncesig_v1_signer_proto_msgTypes[11].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[13].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[14].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[22].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[23].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[20].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[21].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[25].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[26].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[27].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[28].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[29].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[30].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[33].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[37].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[38].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[41].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[44].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[31].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[35].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[36].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[39].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_oncesig_v1_signer_proto_rawDesc), len(file_oncesig_v1_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,7 +2,6 @@ package oncesigv1
 
 // The features that a stream's first batch may list.
 const (
-	FeatureTries     = "tries"
 	FeatureStored    = "stored"
 	FeatureCancel    = "cancel"
 	FeatureApprovals = "approvals"
@@ -20,8 +19,3 @@ const (
 
 // OverRateLimit begins the message of a `retry` that a client's rate limit causes. gRPC has no other sign of that.
 const OverRateLimit = "this client is over its limit"
-
-// Concludes reports whether a batch says what became of earlier tries.
-func (b *CallBatch) Concludes() bool {
-	return len(b.Taken)+len(b.Abandoned)+len(b.HandOvers) > 0
-}

@@ -147,7 +147,7 @@ func TestATokenThatMayOnlyReadChangesNothing(t *testing.T) {
 	}
 	r.wantIn(r.do("POST", "/v1/transit/verify/first", `{"input":"","signature":"vault:v1:`+strings.Repeat("A", 86)+`=="}`), `"valid":false`)
 	stream, call := r.open(), &pb.Call{Key: r.key.String(), RequestId: r.id("a")}
-	if err := stream.Send(&pb.CallBatch{Calls: []*pb.Call{call}, HandOvers: []*pb.HandOver{{Call: call}}}); err != nil {
+	if err := stream.Send(&pb.CallBatch{Calls: []*pb.Call{call, call}}); err != nil {
 		t.Fatal(err)
 	}
 	if got := r.next(stream).Answers; len(got) != 2 || got[0].GetRefusal().GetCode() != "denied" || got[1].GetRefusal().GetCode() != "denied" {

@@ -33,7 +33,7 @@ func TestNoRefIsCalledStoredBeforeItsAnswer(t *testing.T) {
 	r.wantSignature(r.sign(r.id("a"), []byte("hi")), []byte("hi"))
 	held := r.hold()
 	stream := r.open()
-	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 1, 1), r.tried(2, "a", 2, 1)}})
+	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 1), r.tried(2, "a", 2)}})
 	first, second := <-held, <-held
 	deeds <- func() { r.cluster.Serve(second) }
 	r.cluster.Serve(first)

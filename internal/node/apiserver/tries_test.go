@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"testing"
 	"time"
@@ -36,8 +34,8 @@ func (r *rig) answers(stream pb.Signer_SignStreamClient, n int) map[uint64]*pb.A
 	return got
 }
 
-func (r *rig) tried(ref uint64, name string, call uint64, try uint32) *pb.Call {
-	return &pb.Call{Ref: ref, Key: r.key.String(), RequestId: r.id(name), Message: []byte("hi"), CallId: call, Try: try}
+func (r *rig) tried(ref uint64, name string, call uint64) *pb.Call {
+	return &pb.Call{Ref: ref, Key: r.key.String(), RequestId: r.id(name), Message: []byte("hi"), CallId: call}
 }
 
 func (r *rig) until(what string, done func() bool) {
@@ -52,7 +50,7 @@ func (r *rig) until(what string, done func() bool) {
 func TestACallWithACallIDIsAnsweredAsSyncedAndListedAsStored(t *testing.T) {
 	r := newRig(t)
 	stream := r.open()
-	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 1), r.tried(2, "b", 0, 0)}})
+	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7), r.tried(2, "b", 0)}})
 	var stored []uint64
 	for answers := 0; answers < 2 || len(stored) == 0; {
 		batch := r.next(stream)
@@ -69,85 +67,27 @@ func TestACallWithACallIDIsAnsweredAsSyncedAndListedAsStored(t *testing.T) {
 	}
 }
 
-func TestWordOfTriesIsIgnored(t *testing.T) {
+// Each call of an SDK before 0.8.0 has one.
+func TestACallWithATryIsRefused(t *testing.T) {
 	r := newRig(t)
-	stream := r.open()
-	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 1)}, Abandoned: []*pb.Try{{CallId: 7, Number: 1}}})
-	if got := r.answers(stream, 1)[1]; got.Refusal != nil {
-		t.Fatal(got.Refusal)
-	}
-	r.send(stream, &pb.CallBatch{Taken: []*pb.Try{{CallId: 7, Number: 1}}})
-	_ = stream.CloseSend()
-	if batch, err := stream.Recv(); !errors.Is(err, io.EOF) {
-		t.Errorf("word of tries is no ping, but got %v, %v", batch, err)
+	stream, call := r.open(), r.tried(1, "a", 7)
+	call.Try = 1
+	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{call}})
+	if no := r.answers(stream, 1)[1].Refusal; no.GetCode() != string(service.Invalid) || no.GetField() != "try" || r.Calls.Load() != 0 {
+		t.Errorf("it got %v", no)
 	}
 }
 
 func TestACallSaysHowOftenItHasBeenSent(t *testing.T) {
 	r := newRig(t)
 	held, stream := r.hold(), r.open()
-	for _, c := range []struct{ sending, try, want uint32 }{{0, 0, 0}, {2, 0, 2}, {0, 3, 3}, {1 << 31, 0, service.MaxSending}} {
-		call := r.tried(1, "a", uint64(c.try), c.try)
-		call.Sending = c.sending
+	for sending, want := range map[uint32]uint32{0: 0, 2: 2, 1 << 31: service.MaxSending} {
+		call := r.tried(1, "a", 0)
+		call.Sending = sending
 		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{call}})
 		got := <-held
-		if r.cluster.Serve(got); got.Sending != c.want {
-			t.Errorf("%+v arrived as %d", c, got.Sending)
-		}
-	}
-}
-
-func TestAHandOverIsServedAsARepeat(t *testing.T) {
-	r := newRig(t)
-	stream := r.open()
-	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 1)}})
-	signature := r.answers(stream, 1)[1].Signature
-	r.send(stream, &pb.CallBatch{HandOvers: []*pb.HandOver{
-		{Call: r.tried(2, "a", 7, 1), Signature: signature}, {Call: r.tried(3, "a", 7, 1), Signature: make([]byte, 64)},
-		{Call: r.tried(4, "a", 7, 1)}, {Signature: signature},
-	}})
-	got := r.answers(stream, 4)
-	if !bytes.Equal(got[2].Signature, signature) || got[0].Refusal.GetField() != "key" {
-		t.Errorf("answers %v", got)
-	}
-	for _, another := range []*pb.Answer{got[3], got[4]} {
-		if another.Refusal.GetCode() != string(service.Invalid) {
-			t.Errorf("another signature got %v", another)
-		}
-	}
-}
-
-func TestWordOfTriesNeedsTheBatchsProof(t *testing.T) {
-	r := newRig(t, apitest.Shared)
-	maker := credential.NewMaker(r.cluster.Manifest, approval.NewTagger(r.cluster.Client, r.cluster.Manifest))
-	one := []*pb.Try{{CallId: 7, Number: 1}}
-	for name, spoil := range map[string]func(*pb.CallBatch){
-		"no proof":    func(b *pb.CallBatch) { b.Proof = nil },
-		"turned over": func(b *pb.CallBatch) { b.Taken, b.Abandoned = b.Abandoned, b.Taken },
-		"another try": func(b *pb.CallBatch) { b.Abandoned = []*pb.Try{{CallId: 7, Number: 2}} },
-		"a hand-over": func(b *pb.CallBatch) { b.HandOvers = []*pb.HandOver{{}} },
-		"a later try": func(b *pb.CallBatch) { b.Calls[0].Try++ },
-	} {
-		r.auth = maker.Header(credential.SignStream, time.Now())
-		ctx, api := r.dial()
-		stream, _ := api.SignStream(ctx)
-		greeting := r.next(stream)
-		batch := maker.Stream(uint16(greeting.Coordinator), greeting.Challenge).Prove(&pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 2)}, Abandoned: one})
-		spoil(batch)
-		r.send(stream, batch)
-		if _, err := stream.Recv(); refusalIn(err) == nil || r.Calls.Load() != 0 {
-			t.Errorf("%s: %v", name, err)
-		}
-	}
-}
-
-func TestEveryListOfABatchIsBounded(t *testing.T) {
-	r, tries := newRig(t), make([]*pb.Try, pb.MaxBatchCalls+1)
-	for field, batch := range map[string]*pb.CallBatch{"taken": {Taken: tries}, "abandoned": {Abandoned: tries}, "hand_overs": {HandOvers: make([]*pb.HandOver, len(tries))}} {
-		stream := r.open()
-		r.send(stream, batch)
-		if _, err := stream.Recv(); refusalIn(err).GetField() != field {
-			t.Errorf("%s: %v", field, err)
+		if r.cluster.Serve(got); got.Sending != want {
+			t.Errorf("%d arrived as %d", sending, got.Sending)
 		}
 	}
 }
@@ -156,7 +96,7 @@ func TestAStoppingStreamTakesNoCallAndAnswersThoseUnderWay(t *testing.T) {
 	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
 		r := rigOf(t, cluster)
 		held, stream := r.hold(), r.open()
-		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 1), r.tried(2, "b", 8, 1)}})
+		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7), r.tried(2, "b", 8)}})
 		first, second := <-held, <-held
 		stopped := make(chan error)
 		go func() { stopped <- r.Server.Shutdown(t.Context()) }()
@@ -165,7 +105,7 @@ func TestAStoppingStreamTakesNoCallAndAnswersThoseUnderWay(t *testing.T) {
 		}
 		r.cluster.Serve(first)
 		r.answers(stream, 1)
-		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(3, "c", 9, 1)}})
+		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(3, "c", 9)}})
 		if got := r.answers(stream, 1)[3]; got.GetRefusal().GetCode() != string(service.Retry) {
 			t.Errorf("a call to a stopping coordinator got %v", got)
 		}
@@ -186,7 +126,7 @@ func TestAStreamTellsItsFeaturesOutlookAndHints(t *testing.T) {
 	})
 	ctx, api := r.dial()
 	stream, _ := api.SignStream(ctx)
-	if got := r.next(stream); !slices.Equal(got.Features, []string{"tries", "stored", "cancel", "approvals"}) || got.ExpectedMicros != 40_000 || got.Behind {
+	if got := r.next(stream); !slices.Equal(got.Features, []string{"stored", "cancel", "approvals"}) || got.ExpectedMicros != 40_000 || got.Behind {
 		t.Errorf("greeting %v", got)
 	}
 	for _, wanted := range []bool{false, true} {

@@ -60,8 +60,8 @@ func TestARateLimitCoversEveryCallThatReachesTheParties(t *testing.T) {
 		r := rigOf(t, cluster, apitest.NewJobStore().In("ours"))
 		r.limit(1, "ours")
 		stream := r.open()
-		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 1)}})
-		taken := r.answers(stream, 1)[1].Signature
+		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7)}})
+		r.answers(stream, 1)
 		time.Sleep(time.Second)
 		r.wantSignature(r.do("POST", "/v1/sign", r.hi(`"job":"j"`)), []byte("hi"))
 		time.Sleep(time.Second)
@@ -85,9 +85,9 @@ func TestARateLimitCoversEveryCallThatReachesTheParties(t *testing.T) {
 		if r.Calls.Load() != calls {
 			t.Error("a refused call reached the parties")
 		}
-		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(2, "b", 8, 1)}, HandOvers: []*pb.HandOver{{Call: r.tried(3, "a", 7, 1), Signature: taken}}})
+		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(2, "b", 8), r.tried(3, "a", 7)}})
 		if got := r.answers(stream, 2); got[2].Refusal.GetCode() != "retry" || got[3].Refusal.GetCode() != "retry" {
-			t.Errorf("a call and a hand-over got %v", got)
+			t.Errorf("a call and a repeat got %v", got)
 		}
 		r.auth = "Bearer " + othersToken
 		r.wantRefusal(r.do("POST", "/v1/sign", byID), 403, service.Denied, "")
@@ -95,7 +95,7 @@ func TestARateLimitCoversEveryCallThatReachesTheParties(t *testing.T) {
 		r.auth = "Bearer " + apitest.Token
 		r.limit(2, "ours")
 		r.wantSignature(r.do("POST", "/v1/sign", byID), []byte("hi"))
-		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(4, "c", 9, 1)}})
+		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(4, "c", 9)}})
 		if got := r.answers(stream, 1); got[4].Refusal != nil {
 			t.Errorf("once the limit was raised, the stream got %v", got)
 		}

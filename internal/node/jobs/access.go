@@ -14,7 +14,7 @@ import (
 func (g *Gateway) consult(ctx context.Context, keys ...service.GetKey) ([]service.Finding, *service.Refusal) {
 	asked := time.Now()
 	found, err := g.rights.Ask(ctx, keys...)
-	no := unanswered(err)
+	no := refusalOf(err, "the parties have not yet said whether this client may see the job")
 	if no != nil {
 		found = slices.Repeat([]service.Finding{{Refusal: no}}, len(keys))
 	}
@@ -22,9 +22,10 @@ func (g *Gateway) consult(ctx context.Context, keys ...service.GetKey) ([]servic
 	return found, no
 }
 
-func unanswered(err error) *service.Refusal {
+// refusalOf is the parties' own refusal, or else a retry that says what was awaited.
+func refusalOf(err error, awaited string) *service.Refusal {
 	if no, ok := errors.AsType[*service.Refusal](err); ok || err == nil {
 		return no
 	}
-	return &service.Refusal{Code: service.Retry, Message: "the parties have not yet said whether this client may see the job"}
+	return &service.Refusal{Code: service.Retry, Message: awaited}
 }

@@ -3,7 +3,6 @@ package jobs
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"sync"
 
 	"keelway.example/oncesig/internal/caller/job"
@@ -81,10 +80,7 @@ func (g *Gateway) read(ctx context.Context, names ...string) ([]store.Row, *serv
 }
 
 func unwitnessed(err error) Result {
-	if no, ok := errors.AsType[*service.Refusal](err); ok {
-		return Result{Refusal: no}
-	}
-	return refused(service.Retry, "the parties have not yet witnessed the job store; send the job again")
+	return Result{Refusal: refusalOf(err, "the parties have not yet witnessed the job store; send the job again")}
 }
 
 // verdict is what the answer to a sign or a cancel rests on. None of that ever changes.

@@ -42,7 +42,7 @@ const (
 	kindLookup
 	kindLookupMessage
 	kindCancel
-	// extended is added for a call with a try or an approval, which then follow its other fields.
+	// extended is added for a call with a call ID, a try or an approval, which then follow its other fields.
 	extended = 0x80
 )
 
@@ -56,8 +56,8 @@ func Calls(calls ...*pb.Call) Subject {
 // hasher is the memory for working out a subject. A stream needs one for each message.
 type hasher struct {
 	hash.Hash
-	text, batch []byte
-	sum         Subject
+	text []byte
+	sum  Subject
 }
 
 var hashers = sync.Pool{New: func() any { return &hasher{Hash: sha256.New()} }}
@@ -91,29 +91,6 @@ func Cancel(call *pb.Call) Subject {
 	return sha256.Sum256(appendCall([]byte("calls"), kindCancel, call))
 }
 
-// Batch is the subject of a batch on a stream: its calls, and what it says of earlier tries.
-func Batch(batch *pb.CallBatch) Subject {
-	h := hashers.Get().(*hasher)
-	defer hashers.Put(h)
-	calls := h.calls(batch.Calls...)
-	if !batch.Concludes() {
-		return calls
-	}
-	b := append(append(h.batch[:0], "batch"...), calls[:]...)
-	for _, tries := range [][]*pb.Try{batch.Taken, batch.Abandoned} {
-		b = binary.BigEndian.AppendUint32(b, uint32(len(tries)))
-		for _, try := range tries {
-			b = appendTry(b, try.GetCallId(), try.GetNumber())
-		}
-	}
-	for _, over := range batch.HandOvers {
-		call := h.calls(over.GetCall())
-		b = appendField(append(b, call[:]...), over.GetSignature())
-	}
-	h.batch = b
-	return sha256.Sum256(b)
-}
-
 func appendCall(b []byte, kind byte, call *pb.Call) []byte {
 	b = appendBeforeMessage(b, kind, call)
 	b = append(b, call.GetMessage()...)
@@ -137,11 +114,7 @@ func appendAfterMessage(b []byte, call *pb.Call) []byte {
 	if !isExtended(call) {
 		return b
 	}
-	return appendField(appendTry(b, call.CallId, call.Try), call.Approval)
-}
-
-func appendTry(b []byte, call uint64, number uint32) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, call), number)
+	return appendField(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, call.CallId), call.Try), call.Approval)
 }
 
 func appendField[Text string | []byte](b []byte, field Text) []byte {
@@ -163,7 +136,7 @@ func NewStream(cluster ident.ClusterID, key *approval.Key, challenge []byte) *St
 
 func (s *Stream) next(batch *pb.CallBatch) ident.Digest {
 	s.batches++
-	subject := Batch(batch)
+	subject := Calls(batch.Calls...)
 	text := binary.BigEndian.AppendUint64(append(make([]byte, 0, 128), subject[:]...), s.batches)
 	return approval.Other(s.cluster, "batch proof", append(text, s.challenge...))
 }

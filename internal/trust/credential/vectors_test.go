@@ -106,15 +106,13 @@ func streamOf(maker *credential.Maker, call *pb.Call) streamVector {
 	challenge := []byte("a coordinator's random bytes")
 	v, proofs := streamVector{Coordinator: 2, Challenge: hex.EncodeToString(challenge)}, maker.Stream(2, challenge)
 	tried := proto.CloneOf(call)
-	tried.Ref, tried.CallId, tried.Try = 5, 0x0102030405060708, 2
+	tried.Ref, tried.CallId = 5, 0x0102030405060708
 	for _, batch := range []*pb.CallBatch{
 		{},
 		{Calls: []*pb.Call{call, tried}},
-		{Taken: []*pb.Try{{CallId: tried.CallId, Number: 2}}, Abandoned: []*pb.Try{{CallId: 9, Number: 1}, {CallId: 10, Number: 3}}},
-		{HandOvers: []*pb.HandOver{{Call: call, Signature: bytes.Repeat([]byte{6}, 64)}}},
 	} {
 		text, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(batch)
-		subject := credential.Batch(batch)
+		subject := credential.Calls(batch.Calls...)
 		v.Batches = append(v.Batches, batchVector{text, hex.EncodeToString(subject[:]), hex.EncodeToString(proofs.Prove(batch).Proof)})
 	}
 	return v

@@ -16,9 +16,7 @@ import (
 type Batch struct {
 	pb.CallBatch
 	calls []*pb.Call // all that it has ever had, to fill in again
-	tries []*pb.Try
-	used  int    // of tries
-	spare []byte // holds tags and proofs
+	spare []byte     // holds tags and proofs
 }
 
 var batches = sync.Pool{New: func() any { return new(Batch) }}
@@ -32,7 +30,7 @@ func (b *Batch) Release() {
 		*call = pb.Call{}
 	}
 	clear(b.Calls)
-	b.CallBatch, b.used, b.spare = pb.CallBatch{Calls: b.Calls[:0], Taken: b.Taken[:0], Abandoned: b.Abandoned[:0]}, 0, b.spare[:0]
+	b.CallBatch, b.spare = pb.CallBatch{Calls: b.Calls[:0]}, b.spare[:0]
 	batches.Put(b)
 }
 
@@ -72,7 +70,7 @@ func next(raw *[]byte) (f field) {
 }
 
 // read takes a usual batch, with a third of the allocations of package proto. It reports
-// false for anything else, such as a hand-over or an error, which is then left to that package.
+// false for anything else, such as an unknown field or an error, which is then left to that package.
 func (b *Batch) read(raw []byte) (ok bool) {
 	for ok = true; ok && len(raw) > 0; {
 		switch f := next(&raw); f.tag {
@@ -89,10 +87,6 @@ func (b *Batch) read(raw []byte) (ok bool) {
 			b.SentMicros = f.number
 		case 4<<3 | sizedAs:
 			b.Proof = b.hold(f.bytes)
-		case 5<<3 | sizedAs:
-			b.Taken, ok = b.appendTry(b.Taken, f.bytes)
-		case 6<<3 | sizedAs:
-			b.Abandoned, ok = b.appendTry(b.Abandoned, f.bytes)
 		case 8<<3 | varint:
 			b.Hints = f.number != 0
 		default:
@@ -132,24 +126,6 @@ func (b *Batch) readCall(call *pb.Call, raw []byte) (ok bool) {
 		}
 	}
 	return ok
-}
-
-func (b *Batch) appendTry(to []*pb.Try, raw []byte) ([]*pb.Try, bool) {
-	if b.used == len(b.tries) {
-		b.tries = append(b.tries, new(pb.Try))
-	}
-	try := b.tries[b.used]
-	for *try, b.used = (pb.Try{}), b.used+1; len(raw) > 0; {
-		switch f := next(&raw); f.tag {
-		case 1<<3 | fixed64:
-			try.CallId = f.number
-		case 2<<3 | varint:
-			try.Number = uint32(f.number)
-		default:
-			return to, false
-		}
-	}
-	return append(to, try), true
 }
 
 func (b *Batch) hold(value []byte) []byte {

@@ -13,9 +13,8 @@ func FuzzBatch(f *testing.F) {
 	call := &pb.Call{Ref: 1, Key: "k", RequestId: "é", Message: []byte{2}, Tags: []byte{3}, Lookup: true, Path: new(""), CallId: 4, Try: 5, Approval: []byte{6}, Sending: 2}
 	full, _ := proto.Marshal(&pb.CallBatch{
 		Calls: []*pb.Call{call, call}, Heartbeat: true, SentMicros: 7, Proof: []byte{8}, Hints: true,
-		Taken: []*pb.Try{{CallId: 9, Number: 10}}, Abandoned: []*pb.Try{{CallId: 11, Number: 12}},
 	})
-	for _, seed := range []string{string(full), "", "\x0a\x00\x2a\x00", "\x0a\x03\x12\x01\xff", "\x0a\x00\x3a\x00", "\x0a\x05"} {
+	for _, seed := range []string{string(full), "", "\x0a\x00", "\x0a\x00\x2a\x00", "\x0a\x03\x12\x01\xff", "\x0a\x00\x3a\x00", "\x0a\x05"} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {

@@ -27,6 +27,9 @@ func (a *API) prepare(call *service.Call, who *admission.Caller, op service.Op, 
 	if no := who.MayChange(); no != nil && op != service.Lookup && op != service.Match {
 		return no
 	}
+	if in.Try != 0 { // its caller would go on to say what became of its tries, and take that for heard
+		return refusal.Invalid("try", "tries are no longer served; upgrade this program's SDK to 0.8.0 or later, or set sending")
+	}
 	if op != service.Lookup {
 		if no := a.setMessage(call, in); no != nil {
 			return no
@@ -41,7 +44,7 @@ func (a *API) prepare(call *service.Call, who *admission.Caller, op service.Op, 
 		if ident.Padded(call.ID.Name) {
 			return refusal.Invalid("request_id", "%v. If it was signed with the space, a lookup or a cancel returns that signature", ident.ErrPadded)
 		}
-		call.Sending = min(max(in.Sending, in.Try), service.MaxSending)
+		call.Sending = min(in.Sending, service.MaxSending)
 	}
 	if len(in.Approval) > 0 {
 		if who.Tagger != nil && approval.MarkOf(call.ID.Name) != "" { // a token would get round the job store, and its one signature

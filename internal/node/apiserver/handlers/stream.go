@@ -1,8 +1,6 @@
 package handlers
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -42,9 +40,7 @@ var (
 	errStopping = refusal.New(service.Retry, stopping)
 )
 
-var errOtherSignature = &service.Refusal{Code: service.Invalid, Message: "signature: this ID has another, which a new call gives"}
-
-var features = []string{pb.FeatureTries, pb.FeatureStored, pb.FeatureCancel, pb.FeatureApprovals}
+var features = []string{pb.FeatureStored, pb.FeatureCancel, pb.FeatureApprovals}
 
 // stream is one SignStream. The coordinator's step queues its answers, and all the
 // rest happens in steps of its own, which the crew takes. Those never wait: they read
@@ -263,8 +259,8 @@ func (s *stream) read() bool {
 		s.last = no
 		return false
 	}
-	s.owedCalls += len(batch.Calls) + len(batch.HandOvers)
-	s.due, s.hints = s.due || isPing(batch), s.hints || batch.Hints
+	s.owedCalls += len(batch.Calls)
+	s.due, s.hints = s.due || len(batch.Calls) == 0, s.hints || batch.Hints
 	if s.heartbeat = s.heartbeat || batch.Heartbeat; !s.awaited {
 		s.planBeat()
 	}
@@ -281,9 +277,6 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 		return no
 	}
 	ins := batch.Calls
-	for _, over := range batch.HandOvers {
-		ins = append(ins, cmp.Or(over.Call, new(pb.Call)))
-	}
 	switch {
 	case s.api.closing.Err() != nil:
 		return s.turnAway(ins, errStopping)
@@ -310,9 +303,7 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 		call.Unproven = !proven
 		call.Stranger = !proven || !s.pass.Accepted.Load()
 		call.Newcomer = s.sent == 0
-		if over := i - len(batch.Calls); over >= 0 {
-			call.Caller = &handedOver{s, batch.HandOvers[over].Signature}
-		} else if in.CallId != 0 {
+		if in.CallId != 0 {
 			call.Keeper = s
 		}
 		s.owedBytes += weight(call)
@@ -323,20 +314,6 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 		s.timed(batch.SentMicros, len(calls))
 	}
 	return nil
-}
-
-// handedOver is the caller of a repeat that brings the signature which it expects.
-type handedOver struct {
-	*stream
-	signature []byte
-}
-
-// Answer implements service.Caller.
-func (h *handedOver) Answer(call *service.Call) {
-	if call.Refusal == nil && !bytes.Equal(call.Signature[:], h.signature) {
-		call.Refusal = errOtherSignature
-	}
-	h.stream.Answer(call)
 }
 
 func (s *stream) turnAway(ins []*pb.Call, why *refusal.Refusal) *refusal.Refusal {
@@ -354,20 +331,16 @@ func (s *stream) turnAway(ins []*pb.Call, why *refusal.Refusal) *refusal.Refusal
 func (s *stream) vouch(batch *pb.CallBatch) (proven bool, _ *refusal.Refusal) {
 	switch {
 	case s.proofs == nil:
-	case len(batch.Proof) == 0 && batch.Concludes():
-		return false, refusal.Invalid("proof", "missing; taken, abandoned and hand_overs need one")
 	case len(batch.Proof) == 0:
 		return false, nil
 	case !s.proofs.Check(batch):
 		return false, refusal.Unauthenticated("the batch's proof is wrong")
 	}
-	if isPing(batch) {
+	if len(batch.Calls) == 0 {
 		return true, s.pass.Promote(admission.StandingBy)
 	}
 	return true, s.pass.Promote(admission.AtWork)
 }
-
-func isPing(batch *pb.CallBatch) bool { return len(batch.Calls) == 0 && !batch.Concludes() }
 
 // lookupWeight stands in for the message that a lookup may bring back.
 const lookupWeight = 16 << 10
