@@ -300,7 +300,7 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 		limited = s.pass.Charge(len(ins))
 	}
 	calls := make([]*service.Call, 0, len(ins))
-	for i, in := range ins {
+	for _, in := range ins {
 		call := new(service.Call) // in one array, the last to be answered would keep all the others, uncharged
 		if no = limited; no == nil {
 			no = s.api.prepare(call, s.pass.Caller, opOf(in), in)
