@@ -54,6 +54,28 @@ func TestACoordinatorThatStallsRefusesNothingThatThePartiesCouldSign(t *testing.
 	})
 }
 
+func TestACutBetweenPartiesThatStallHasNoCallRefused(t *testing.T) {
+	onThreeSeeds(t, func(t *testing.T, seed uint64) {
+		c := loadCase{seconds: 9}
+		c.prepare = func(l *loaded) {
+			oneSite(l)
+			l.homes, l.rate = l.homes[:1], steadily(1000)
+		}
+		c.strike = func(l *loaded) {
+			parties := l.parties()
+			for i, p := range parties {
+				l.after(time.Duration(i)*29*ms, func() { l.stall(p, 35*ms, 100*ms) })
+				next := parties[(i+1)%len(parties)]
+				l.after(time.Duration(i+1)*time.Second, func() { l.cuts = []cut{{p, next}, {next, p}} })
+			}
+		}
+		l := c.mustRun(t, seed)
+		if t.Log(l.figures(&c)); l.refusedInAll() > 0 {
+			t.Errorf("of %d calls it refused %v", l.offered, l.refusals)
+		}
+	})
+}
+
 // Each batch costs a party as much as ten do on starved cores, so three quiet coordinators stand for thirty.
 func TestSmallBatchesDoNotSwampStarvedParties(t *testing.T) {
 	const rate, batchTime = 170, 40 * ms
