@@ -15,7 +15,7 @@ One limit counts each call from the door to its answer. Each answer moves it tow
 | What has lately been served without a wait at the door | 200 ms, or the nearest lane's trips and 125 ms. Its delay is more likely a busy host's. |
 | Half as much again, while calls are refused and [a queue stands](bugs/rise-in-load-is-refused-for-good.md): a flood | The trips and 80 ms, or the time for 800 calls if that is less, but at least 16 ms |
 
-It rests after an idle second, or five calm ones, and a failover triples it. A call that met another ballot, or was refused for its own sake, teaches nothing. While calls meet a queue, batches wait to weigh 64, and only a member that has stopped beating is hedged. While calls are refused, the door keeps the newest, and repeats get one turn in eight.
+It rests after an idle second, or five calm ones, and a failover triples it. A call that met another ballot, or was refused for its own sake, teaches nothing. While calls meet a queue, batches wait to weigh 64. While calls are refused, only a member that has stopped beating is hedged, the door keeps the newest, and repeats get one turn in eight.
 
 ## On real processes
 
@@ -84,6 +84,6 @@ These rules earned nothing, and are gone:
 - The long aim makes calls late in a ramp, and wherever the load nearly fits. A short one would refuse a steady load on a busy host. Nothing that a coordinator sees tells the two apart.
 - Near lanes are best where parties share cores, and far ones where they do not.
 - `flood-full-links` has little margin in its first second. A call takes about 170 ms, so about 30,000 is all that the links allow, and the bar is 28,000. The worst of ten seeds has 28,384.
-- While calls meet a queue, a batch that a cut between parties holds up is not hedged until another overtakes it.
+- While calls are refused, a batch that a cut between parties holds up is not hedged until another overtakes it.
 - The coordinator has 47 more lines than with the window, where it was to shrink. The simulator cannot judge the rules that real processes asked for.
 - Credits from the parties were not built.

@@ -37,6 +37,6 @@ Only the chosen ones were built.
 - The first jobs after a restore are signed at the parties and stored, though not given. The table is then spoiled for workers of every release, until `AcceptLoss`.
 - Jobs that a program on 0.8.0's SDK ends have no mark. Nor have those of a program's own `JobStore`.
 - A dishonest coordinator can hide marks. Any client can push other stores' out with 2,048 of its own. Either does harm only together with a restore.
-- A snapshot from before the table was made is another store. So is a dump from before its first mark.
+- A snapshot from before the table was made is another store. So is one of a table that no worker of this release has used, once another's dump is loaded into it.
 - If the lost server's clock was ahead, `AcceptLoss` must be repeated once that time has passed.
 - The guesses of `descent.go` remain, so a promotion that lost nothing still needs `AcceptLoss`.

@@ -11,8 +11,8 @@ import "keelway.example/oncesig/internal/caller/job/durable"
 //
 // These are SQL expressions on that row.
 const (
-	descent = `concat_ws(' ', (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), xmin,
-	left(pg_walfile_name(pg_current_wal_lsn()), 8))`
+	server  = `concat_ws(' ', (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()))`
+	descent = `concat_ws(' ', ` + server + `, xmin, left(pg_walfile_name(pg_current_wal_lsn()), 8))`
 	started = `(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint::text`
 	address = `concat('<', inet_server_addr(), ' ', current_setting('port'), '>')`
 	// presentMark is for a row that this transaction has already written.
@@ -30,7 +30,7 @@ var guard = `DO $$ BEGIN IF NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMar
 
 // remember is sent when guard has failed. It spoils the mark, since the evidence may not outlast
 // a restart of the server. It judges anew, since it may reach another server.
-var remember = durable.Begin + judge("false",
+var remember = durable.Begin + keepIdentity + judge("false",
 	`UPDATE oncesig_jobs SET request_id = 'lost' WHERE `+isMark+` AND request_id = mark.stored AND mark.stored <> 'lost'; RETURN;`) + `COMMIT`
 
 // judge leaves a refusal to durable.Settings if that has one. It keeps the mark up to date, and sets an empty one.

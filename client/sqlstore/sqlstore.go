@@ -164,7 +164,7 @@ func (s *Store) exec(ctx context.Context, message string) error {
 // AcceptLoss has a store go on after a failover or a restore. A job that it has lost will be signed again if it is sent again.
 // Stop the workers at any other copy first: whichever copy next ends a job stops the rest.
 func (s *Store) AcceptLoss(ctx context.Context) error {
-	return s.exec(ctx, durable.Begin+`UPDATE oncesig_jobs SET digest = int8send(`+nextBirth+`), request_id =
+	return s.exec(ctx, durable.Begin+keepIdentity+`UPDATE oncesig_jobs SET digest = int8send(`+nextBirth+`), request_id =
 	CASE job WHEN (SELECT max(job) FROM oncesig_jobs WHERE `+isMark+`) THEN '' ELSE 'replaced' END WHERE `+isMark+`;`+guard+commit)
 }
 

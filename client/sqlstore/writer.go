@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -26,18 +25,18 @@ import (
 // The digest of the table's own mark, in descent.go, is when a loss was last accepted. That excuses
 // the marks made before, and ends the writers born before. These numbers are 8 bytes, so they compare as bytes.
 const (
-	// identity gives the key of every copy of the table. It and nextBirth are expressions on the table's own mark. It begins as
-	// the server's, which snapshots share, and is then kept in a row for dumps to carry. A dump's is older than the table that takes it.
-	identity = `coalesce((SELECT digest FROM oncesig_jobs WHERE ` + isIdentity + ` ORDER BY job LIMIT 1),
-	textsend(concat_ws(' ', (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), job)))`
+	// identity gives the key of every copy of the table. It and nextBirth are expressions on the table's own mark. It begins as that of the
+	// server which the mark names, and is then kept in a row for dumps to carry. A dump's mark is older than a table that was made for it.
+	identity = `coalesce((SELECT min(encode(digest, 'escape')) FROM oncesig_jobs WHERE ` + isIdentity + `),
+	concat_ws(' ', coalesce(substring(request_id FROM '^-?[0-9]+ [0-9]+'), ` + server + `), job))`
 	identityPrefix = `rpad('oncesigidentity', 101, '0')`
 	isIdentity     = `job BETWEEN ` + identityPrefix + ` AND ` + identityPrefix + ` || 'z'`
-	keepIdentity   = `INSERT INTO oncesig_jobs (job, digest, request_id, signature) SELECT ` + identityPrefix + ` || substr(job, 102), ` + identity + `, '', ''
-FROM oncesig_jobs WHERE ` + isMark + ` AND NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isIdentity + `) ON CONFLICT DO NOTHING;`
+	keepIdentity   = `INSERT INTO oncesig_jobs (job, digest, request_id, signature) SELECT ` + identityPrefix + ` || substr(job, 102), textsend(` + identity + `), '', ''
+FROM oncesig_jobs WHERE ` + isMark + ` AND NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isIdentity + `) ORDER BY job LIMIT 1 ON CONFLICT DO NOTHING;`
 
 	clock     = `(extract(epoch FROM clock_timestamp()) * 1e6)::bigint`
 	nextBirth = `greatest(` + clock + `, ('x' || encode(digest, 'hex'))::bit(64)::bigint + 1)`
-	readBirth = `SELECT ` + identity + `, ` + nextBirth + `, ` + clock + ` FROM oncesig_jobs WHERE ` + isMark
+	readBirth = `SELECT ` + identity + `, ` + nextBirth + `, ` + clock + `, (SELECT count(*) FROM oncesig_jobs WHERE ` + isIdentity + `) FROM oncesig_jobs WHERE ` + isMark
 
 	// lacks is a condition on that row too: the table lacks one of some marks.
 	lacks = `EXISTS (SELECT FROM (VALUES ('', ''::bytea, ''::bytea)%s) AS m (writer, number, made) WHERE m.made > oncesig_jobs.digest
@@ -64,11 +63,15 @@ const roundLimit = 6 * time.Second
 // errUnheard ends a round, and no call that has more time.
 var errUnheard = errors.New("the parties did not answer")
 
+var errMerged = errors.New("oncesig_jobs has the rows of two stores, and only one can be witnessed; stop every other copy of both for good, " +
+	"and delete all but one of the rows whose job begins with oncesigidentity")
+
 // idleAfter is how long a writer goes by the parties' last word. It is too short for a restore, and long enough for a busy writer never to ask twice.
 const idleAfter = 250 * time.Millisecond
 
 // jobsPerConn may begin at once for each connection of the program's pool. A round waits for that pool too, among them all.
-const jobsPerConn = 16
+// With more than mostJobs, the server's own queue takes their time.
+const jobsPerConn, mostJobs = 16, 512
 
 // clockLife is how long a writer tells the server's time by its own clock.
 const clockLife = time.Minute
@@ -100,8 +103,8 @@ type writer struct {
 func (s *Store) writerFor(parties *durable.Parties) *writer {
 	w, found := parties.Writers.Load(s.db)
 	if !found {
-		conns := cmp.Or(s.db.Stats().MaxOpenConnections, math.MaxInt32)
-		made := &writer{Store: s, parties: parties, room: semaphore.NewWeighted(jobsPerConn * int64(conns))}
+		conns := cmp.Or(s.db.Stats().MaxOpenConnections, mostJobs)
+		made := &writer{Store: s, parties: parties, room: semaphore.NewWeighted(int64(min(jobsPerConn*conns, mostJobs)))}
 		made.rounds = gather.Queue[row, struct{}]{Serve: made.serve, Rounds: 1, Batch: 1024, Backlog: 1 << 20, Stall: 2 * roundLimit}
 		w, _ = parties.Writers.LoadOrStore(s.db, made)
 	}
@@ -177,15 +180,19 @@ func (w *writer) begin(ctx context.Context) error {
 	type birth struct {
 		identity    string
 		time, clock int64
+		identities  int
 	}
 	born, err := inSession(ctx, w.db, func(ctx context.Context, conn *sql.Conn) (b birth, err error) {
-		if err = scanIn(ctx, conn, readBirth, nil, &b.identity, &b.time, &b.clock); err == nil {
+		if err = scanIn(ctx, conn, readBirth, nil, &b.identity, &b.time, &b.clock, &b.identities); err == nil {
 			_, err = conn.ExecContext(ctx, commit)
 		}
 		return b, err
 	})
 	if err != nil {
 		return err
+	}
+	if born.identities > 1 {
+		return errMerged
 	}
 	w.clock, w.read = born.clock, time.Now()
 	if key := mark.NewKey(born.identity); !w.born || key.Store() != w.key.Store() {

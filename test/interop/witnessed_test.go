@@ -159,6 +159,37 @@ func TestOnlyOneOfASQLStoreAndItsDumpEndsAJob(t *testing.T) {
 	}
 }
 
+// Its workers asked no party, as those of release 0.8.0 do not.
+func TestADumpOfATableThatHasNoMarkYetIsTheSameStore(t *testing.T) {
+	t.Parallel()
+	cluster, d := testcluster.Start(t, testcluster.Options{}), startPostgres(t)
+	old := ownJobs{cluster, cluster.Client(), d.open("postgres", postgresPort)}
+	_, err := d.swap(old.db, "kept", "", "first")
+	d.must(err)
+	ownJobs{cluster, cluster.Client(), d.dumpTo("moved", true)}.end("payout", false)
+	if _, refused := old.end("payout", false); !refused {
+		t.Error("both copies ended the job")
+	}
+}
+
+func TestATableWithTwoStoresRowsWaitsForItsOwner(t *testing.T) {
+	t.Parallel()
+	d, unheard := startPostgres(t), func(*mark.Signed) mark.Heard { return nil }
+	db := d.open("postgres", postgresPort)
+	d.must(d.swapWith(db, unheard))
+	d.execute("DELETE FROM oncesig_jobs WHERE job = 'job'")
+	d.tool("pg_dump", "--data-only", "-f", "dump")
+	d.execute("TRUNCATE oncesig_jobs")
+	d.must(d.swapWith(db, unheard))
+	d.tool("psql", "-f", "dump")
+	d.must(sqlstore.New(db).AcceptLoss(t.Context()))
+	if err := d.swapWith(db, unheard); !strings.Contains(fmt.Sprint(err), "two stores") {
+		t.Errorf("it got %v", err)
+	}
+	d.execute("DELETE FROM oncesig_jobs WHERE job = (SELECT min(job) FROM oncesig_jobs WHERE job LIKE 'oncesigidentity%')")
+	d.must(d.swapWith(db, unheard))
+}
+
 func TestABacklogBeginsOnlyAsManyJobsAsThePoolCanEnd(t *testing.T) {
 	t.Parallel()
 	const backlog, atOnce = 200, 32
