@@ -84,7 +84,7 @@ The SDK's three were repeats of cancelled IDs, which got `cancelled` after 0.6 t
 
 ## Since 0.8.0
 
-A model that wrote none of the changes read those to tests and planted breaks from 96c9640a to e1e0f713, and the lists of [earlier readers](runs/first-testers-of-0.9.0.md#replaced-tests-that-a-second-reader-called-weaker). Each tightened check then failed on a broken build, or on a forged record that the old one had passed.
+A model that wrote none of the changes read those to tests and planted breaks from 96c9640a to e1e0f713, and the lists of [earlier readers](runs/first-testers-of-0.9.0.md#replaced-tests-that-a-second-reader-called-weaker). Each tightened check but three then failed on a broken build, or on a forged record that the old one had passed. Those of `rob`, the sharing of a load and `test/succession.sh` have yet to.
 
 Two changed tests had passed over faults:
 
@@ -99,7 +99,7 @@ These are tightened:
 |---|---|
 | Losses in `test/promises` | That two of the signature's own signers lost their disks, and all four unless a fault met the others as it was made. Any two disks and a coordinator's crash had been enough. A remote record names no signers, so there any two still are. |
 | Its audit | That a party which lacks a claim was both killed and named as a signer |
-| Its full disks | That no signed ID is refused for room. Retries of those, and listings, are timed meanwhile. |
+| Its full disks | That no signed ID is refused for room; no other check caught a build that did so. Retries of those, and listings, are timed meanwhile. |
 | A removed cell's IDs | Doubt and then `outcome_unknown`, through the router |
 | `disputes_test.go` | Votes from a wary seat |
 | `rob`, after a succession | That the thief's request signs when it has no fraud. That control lasts while `stolen-secret-reuses-job-approval` is open. |
