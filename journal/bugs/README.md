@@ -4,14 +4,9 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
-- [A finished job gets `retry` while four parties answer, if one cannot sign](finished-job-needs-a-stamp.md)
-- [One job that is sent to a stale copy stops the sound `sqlstore` too](stale-copy-stops-sound-sqlstore.md)
-- [With two cells, a routine restore stops the making of keys](restore-beside-second-cell-makes-no-key.md)
-- [With one dissenting operator, a crashed coordinator's cancels stay in doubt](dissenter-keeps-closed-id-in-doubt.md)
-- [With no curve named, one Bitcoin key in 16 gets an Ed25519 child](some-bitcoin-keys-pass-for-ed25519.md)
-- [A job can be `never_signed` though the parties have a signature that no caller was given](never-signed-misses-unwitnessed-id.md)
+- [A heavy overload makes some calls late](overload-makes-calls-late.md)
+- [In an overload, one memory clone gives an ID two signatures](clone-signs-twice-in-overload.md)
 - [A cancel that overtakes one stalled signer stays in doubt](cancel-overtakes-a-signer.md)
-- [Marks that are made after a handover reach the successor only through a coordinator that both epochs list](marks-after-handover-need-a-carrier.md)
 - [A stolen gateway's secret signs an approved job's message again](stolen-secret-reuses-job-approval.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
@@ -43,10 +38,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 The page of each has a fix for its likeliest cause, but nothing shows that this was the cause.
 
-- [Late refusals after four or more parties restarted](rush-of-refill-after-restarts.md)
-- [Doubt after a drain on starved cores](starved-drain-leaves-doubt.md)
-- [`unknown_key` in a succession under faults](successor-key-called-unknown.md)
-- [Lookups that went on getting `retry`](lookup-in-doubt-never-ends.md)
 - [Four stalls of early builds](old-stalls-never-traced.md)
 - [Eight signatures that were not given again](harness-asks-only-once-more.md)
 - [`/readyz` calls a coordinator too slow while its calls are in time](readyz-calls-a-sound-coordinator-slow.md)
@@ -109,6 +100,13 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Clients (`client`, `internal/caller`, `packages`, `examples`)
 
+- [`sqlstore`'s polls used up the client's rate limit](sqlstore-polls-use-up-rate-limit.md)
+- [With a backlog of thousands, `sqlstore` signed almost none](sqlstore-backlog-never-ends.md)
+- [With no curve named, one Bitcoin key in 16 got an Ed25519 child](some-bitcoin-keys-pass-for-ed25519.md)
+- [`SignJob` gave up after 6 s, whatever its deadline](signjob-gives-up-before-its-deadline.md)
+- [A `sqlstore` table from 0.4.0 was read whole for each job](old-sqlstore-table-is-scanned-for-each-job.md)
+- [`sqlstore`'s `AcceptLoss` excused what the old primary signed afterwards](old-sqlstore-primary-signs-after-accept-loss.md)
+- [After a `sqlstore` is moved by a dump, the old server signs its jobs again](moved-sqlstore-leaves-old-copy-signing.md)
 - [A short silence of the sound gateway made a standby's denial final](short-silence-makes-standbys-denial-final.md)
 - [The packages' new budget was spent on gateways that were down](packages-budget-goes-to-dead-gateways.md)
 - [One job with a doubtful key made the packages' other calls late](one-slow-job-delays-its-gathered-calls.md)
@@ -189,6 +187,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Jobs (`node/jobs`)
 
+- [A prune of a large table made nearly every job late](prune-makes-jobs-late.md)
+- [A job could be `never_signed` though the parties had a signature that no caller was given](never-signed-misses-unwitnessed-id.md)
+- [Marks that were made after a handover reached the successor only through a coordinator that both epochs list](marks-after-handover-need-a-carrier.md)
 - [One job that is sent to a stale copy stops the sound `sqlstore` too](stale-copy-stops-sound-sqlstore.md)
 - [A restored `sqlstore` has a `never_signed` job signed before it notices](restored-sqlstore-signs-before-it-asks.md)
 - [A network cut stopped a sound `sqlstore` for good](network-cut-stops-sqlstore.md)
@@ -442,6 +443,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Succession, import and export (`keys/succession`, `keys/importing`, `keys/export`)
 
+- [At a second refresh, `succession finish` passed over a stale `--destroy` path](finish-trusts-last-refreshs-list.md)
+- [`succession check` failed while owners froze keys](check-fails-while-keys-are-frozen.md)
 - [A successor's cell that missed a grant ignores the old epoch's revocation](returning-cell-ignores-old-revocation.md)
 - [A restart made a coordinator take the outdated successor that it had refused](restart-takes-outdated-successor.md)
 - [`succession finish` could not be repeated once it had destroyed a `--destroy` file](finish-cannot-be-repeated.md)
@@ -518,6 +521,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Policies and manifests (`trust`, `peers/relay`)
 
+- [`revoke-client --install` could not be repeated after its install failed](revocation-cannot-be-installed-again.md)
 - [`policy init` dropped disabled keys and approvers with only a note](policy-init-drops-guards.md)
 - [After `deny-group CLIENT '*'`, `policy await` said that nobody had revoked](await-never-sees-all-groups-denied.md)
 - [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](approver-list-stalls-all-parties.md)
@@ -554,6 +558,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Keys and cells (`keys`, `coordinator/desk`, `coordinator/router`)
 
+- [Making 6,000 keys took a coordinator of 192 MiB to 250](making-keys-passes-coordinators-memory.md)
 - [A restarted coordinator denied a removed cell's signatures while that cell ran](restarted-coordinator-ends-removed-cells-ids.md)
 - [A restarted coordinator handed out stamps of a successor that had no keys](restart-hands-out-stamps-that-cannot-sign.md)
 - [With the second cell down, a refusal to make keys named nobody, and the packages waited a minute](create-hangs-while-second-cell-is-down.md)
@@ -744,6 +749,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### The API (`node/apiserver`, `node/transit`)
 
+- [A gateway whose only client was refused for room said that it was ready](refused-gateway-says-ready.md)
 - [A gateway that was short of descriptors denied good tokens](short-of-descriptors-denies-good-tokens.md)
 - [Under a small rate limit, Vault's listing of keys never succeeded](vault-list-never-fits-rate-limit.md)
 - [A request ID with an at sign in the wrong place could not be approved](request-id-with-at-sign-cannot-be-approved.md)
@@ -783,6 +789,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Request IDs (`coordinator/call`, `party/requests`)
 
+- [A brief delay let memory clones sign twice](suspicion-cuts-canvass-short.md)
+- [With one dissenting operator, a crashed coordinator's cancels stay in doubt](dissenter-keeps-closed-id-in-doubt.md)
 - [After a coordinator's crash, cancels stayed in doubt with seven parties up](cancel-after-a-crash-stays-in-doubt.md)
 - [One memory clone gave an ID two signatures, with no split, under a narrowed ballot](clone-signs-twice-under-narrowed-ballot.md)
 - [One operator's policy and one absent party kept every new ID's cancel in doubt](one-dissenter-and-absent-party-leave-doubt.md)
@@ -843,6 +851,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Links and load (`host`, `coordinator/flight`)
 
+- [On stalling hosts, a rise in load was refused for as long as it lasted](rise-in-load-is-refused-for-good.md)
+- [On busy hosts, one cut between two parties had calls refused](one-cut-link-refuses-calls-on-busy-hosts.md)
 - [A coordinator's uplink with a short queue could stay full after it had been too thin](full-uplink-never-recovers.md)
 - [The harness's sessions multiplied an overload](harness-multiplies-an-overload.md)
 - [A lane's count of blocks could wrap](lane-serials-wrap.md)
@@ -855,7 +865,6 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Holders whose links to a coordinator were reset passed for ended](reset-holders-pass-for-ended.md)
 - [Three parties that returned set off a rush of refill, which made calls late](rush-of-refill-after-restarts.md)
 - [Calls stayed late for a moment after one of the last four parties woke](stall-of-last-four-lingers.md)
-- [Calls that came faster than a coordinator could read them were answered after more than a second](calls-outrun-reading.md)
 - [A coordinator with thousands of streams collapsed on its own news, and did not recover](news-to-a-crowd-collapses-coordinator.md)
 - [A coordinator took its own stalls for overload, and refused calls](stalling-coordinator-refuses-calls.md)
 - [Behind a thin link, a restarted coordinator fetches commitments for ever](thin-link-never-recovers.md)
