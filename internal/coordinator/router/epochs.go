@@ -219,7 +219,9 @@ func (e *Epochs) Outage(cell ident.Cell) time.Duration { return e.chain.Load().o
 func (e *Epochs) Unready() string { return e.chain.Load().stamping.Unready() }
 
 // NoRoomFor is [Router.NoRoomFor] for that epoch too.
-func (e *Epochs) NoRoomFor(client ident.Client) bool { return e.chain.Load().stamping.NoRoomFor(client) }
+func (e *Epochs) NoRoomFor(client ident.Client) bool {
+	return e.chain.Load().stamping.NoRoomFor(client)
+}
 
 // Status implements service.Signer. It leads with the epoch that gets new IDs.
 func (e *Epochs) Status(ctx context.Context) (*status.Cluster, error) {
