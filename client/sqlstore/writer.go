@@ -61,7 +61,7 @@ INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES (%s, %s, ''
 const roundLimit = 6 * time.Second
 
 // errUnheard ends a round, and no call that has more time.
-var errUnheard = errors.New("the parties did not answer")
+var errUnheard = errors.New("the parties or the database did not answer")
 
 var errMerged = errors.New("oncesig_jobs has the rows of two stores, and only one can be witnessed; stop every other copy of both for good, " +
 	"and delete all but one of the rows whose job begins with oncesigidentity")
@@ -93,7 +93,7 @@ type writer struct {
 	born   bool
 	birth  int64 // by the server's clock, in microseconds, as is the next
 	clock  int64
-	read   time.Time // when the server gave that
+	read   time.Time // when the server was asked for that
 	polled time.Time
 	key    *mark.Key
 	own    mark.Mark
@@ -144,7 +144,7 @@ func (w *writer) serve(rows []row) ([]struct{}, error) {
 		w.born = false
 		err = w.round(ctx, rows)
 	}
-	if errors.Is(err, client.ErrRetry) && ctx.Err() != nil {
+	if err != nil && ctx.Err() != nil {
 		err = errors.Join(errUnheard, err)
 	}
 	return make([]struct{}, len(rows)), err
@@ -181,8 +181,10 @@ func (w *writer) begin(ctx context.Context) error {
 		identity    string
 		time, clock int64
 		identities  int
+		asked       time.Time
 	}
 	born, err := inSession(ctx, w.db, func(ctx context.Context, conn *sql.Conn) (b birth, err error) {
+		b.asked = time.Now() // so that a stall dates no mark too early
 		if err = scanIn(ctx, conn, readBirth, nil, &b.identity, &b.time, &b.clock, &b.identities); err == nil {
 			_, err = conn.ExecContext(ctx, commit)
 		}
@@ -194,7 +196,7 @@ func (w *writer) begin(ctx context.Context) error {
 	if born.identities > 1 {
 		return errMerged
 	}
-	w.clock, w.read = born.clock, time.Now()
+	w.clock, w.read = born.clock, born.asked
 	if key := mark.NewKey(born.identity); !w.born || key.Store() != w.key.Store() {
 		w.key, w.known, w.birth = key, nil, born.time
 		w.own = mark.Mark{Writer: mark.Writer{len(mark.Run{}): mark.ClientSlot}, Time: born.time}

@@ -4,7 +4,7 @@
 
 **Cause.** A policy was installed only after an edit, and this edit fails once it has been made.
 
-**Fix.** If an edit is refused, a sound working copy that is newer than the installed one is installed all the same. The command still fails, since the name may be a slip.
+**Fix.** If an edit is refused, but would apply to an older installed policy, the working copy is installed all the same. The command still fails. At first any refused edit did that, and a second tester installed a staged policy by a slip.
 
 **Test.** `TestARevocationThatWasSignedAndNotInstalledCanBeRepeated` in `test/access`.
 

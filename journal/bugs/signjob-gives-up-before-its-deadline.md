@@ -4,7 +4,7 @@
 
 **Cause.** A round of `sqlstore`'s witness is bounded, and its failure went to every call in it.
 
-**Fix.** A call that has time left joins the next round.
+**Fix.** A call that has time left joins the next round, whether the parties or the database were slow.
 
 **Test.** `TestASwapWaitsForThePartiesUntilItsOwnDeadline` in `test/interop`.
 

@@ -52,8 +52,8 @@ func TestARevocationThatWasSignedAndNotInstalledCanBeRepeated(t *testing.T) {
 	before, err := os.ReadFile(c.PolicyPath(1))
 	c.Must(errors.Join(err, os.WriteFile(filepath.Join(dir, "policy.toml"), before, 0o600)))
 	c.says(true, "")(c.operator(1, "revoke-client", "guest"))
-	c.says(false, "installed version")(c.operator(1, "revoke-client", "guest", "--install", dir))
-	if out, err := c.operator(1, "revoke-client", "guest", "--install", dir); err == nil || strings.Contains(out, "installed") {
-		t.Errorf("with nothing left to install, it says %v:\n%s", err, out)
+	if out, err := c.operator(1, "revoke-client", "typo", "--install", dir); err == nil || strings.Contains(out, "installed") {
+		t.Errorf("for a slip, it says %v:\n%s", err, out)
 	}
+	c.says(false, "installed version")(c.operator(1, "revoke-client", "guest", "--install", dir))
 }

@@ -252,7 +252,7 @@ func TestASwapWaitsForThePartiesUntilItsOwnDeadline(t *testing.T) {
 		}
 		<-ctx.Done()
 		away = false
-		return nil, &client.Refusal{Code: client.ErrRetry}
+		return nil, ctx.Err()
 	}}
 	_, err := sqlstore.New(d.open("postgres", postgresPort)).Swap(parties.Into(t.Context()), "job", "", client.JobState{RequestID: "first"})
 	d.must(err)

@@ -55,7 +55,7 @@ func asOperator(cmd *cobra.Command, run func(m *manifest.Manifest, admin *secret
 		err = run(m, admin, *path, args)
 		refused, _ := errors.AsType[*refusedEdit](err)
 		for _, dir := range *dirs {
-			if err == nil || refused != nil && installed[dir] != nil && installed[dir].Version() < refused.version {
+			if err == nil || refused != nil && installed[dir] != nil && refused.repeats(installed[dir]) {
 				err = errors.Join(err, installPolicy(cmd, m, *path, dir, installed[dir]))
 			}
 		}
@@ -67,7 +67,7 @@ func asOperator(cmd *cobra.Command, run func(m *manifest.Manifest, admin *secret
 // refusedEdit is why a sound policy could not be changed. An earlier run may have made that change, and failed to install it.
 type refusedEdit struct {
 	error
-	version uint64
+	repeats func(installed *policy.Signed) bool
 }
 
 // installPolicy copies the policy at path to a party's directory, over an installed one that may be nil.
@@ -98,7 +98,10 @@ func amending(cmd *cobra.Command, edit func(rules *policy.Rules, current *policy
 		}
 		rules := current.Rules()
 		if err := edit(&rules, current, args); err != nil {
-			return &refusedEdit{err, current.Version()}
+			return &refusedEdit{err, func(installed *policy.Signed) bool {
+				rules := installed.Rules()
+				return installed.Version() < current.Version() && edit(&rules, installed, args) == nil
+			}}
 		}
 		next, err := policy.Sign(m, admin, current.Version()+1, rules)
 		if err != nil {
