@@ -14,7 +14,7 @@ The hard part is that one coordinator cannot tell such a wait from the queue of 
 | Take a second of small company and long waits for a floor | Slow parties' calls took 290 ms, against a bar of 250. |
 | Call it no flood once the cell serves under 60% of its best rate ([patch](rise-in-load-best-rate.patch)) | The parties' rate is too smooth to show a leap's best, and 73% were still refused. A first burst passed for slow parties' best, whose calls then took 3.8 s. |
 | Let the limit creep up while some calls hardly wait | The tester's case took 14 s to recover, and never did at 8,000 a second. |
-| **Call it no flood while no queue stands:** a call met next to none at idle parties in the last two seconds, and one a short one in the last 250 ms, and no party has reported a queue since. Without that last clause, the simulator's `threefold` fell to 28%, against a bar of 30. | It recovers in two to six seconds, at 6,000 and 8,000. Without both clauses about the parties it took two, but `threefold` on real processes fell from 51-68% to 38-41%. |
+| **Call it no flood while no queue stands:** a call met next to none at idle parties in the last two seconds, and one a short one in the last 250 ms, and no party has reported a queue since. Without that last clause, the simulator's `threefold` fell to 28%, against a bar of 30. | It recovers in two to six seconds, at 6,000 and 8,000. A flood's first second does not count, or `flood-full-links` misses its bar. Without both clauses about the parties it took two, but `threefold` on real processes fell from 51-68% to 38-41%. |
 | **Nor after a second of small company, while the parties report next to no queue** | That covers a steady delay, in the model. |
 
 **Left.** In the model, a delay that swings slowly between 90 and 130 ms still has half of 20,000 a second refused at one door. At 8,000 none is.

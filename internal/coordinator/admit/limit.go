@@ -195,7 +195,7 @@ func (l *Limit) fits(now time.Duration, s Sample, door Level, rate float64) bool
 	if queue := s.aim(rate, 0) - s.Trips; s.Busy {
 		l.drainedAt = 0
 	} else if s.wait() < queue {
-		if l.shortAt = now; s.Idle && 3*s.wait() < queue && now-l.calmAt > timing.Burst { // a flood's first calls meet none
+		if l.shortAt = now; s.Idle && 3*s.wait() < queue && now-l.calmAt > idleAfter { // a flood's first calls meet none, nor do those after its first cut
 			l.drainedAt = now
 		}
 	}
