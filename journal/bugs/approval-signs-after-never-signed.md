@@ -1,6 +1,6 @@
 # A job's approval signed without limit after `never_signed`
 
-**Found by** a helper's review of 0.8.0, and shown by a model tester on real processes. With a gateway's secret, a cancelled job's approval gave three signatures.
+**Found by** a model's review of 0.8.0, and shown by a model tester on real processes. With a gateway's secret, a cancelled job's approval gave three signatures.
 
 **Harm.** `never_signed` tells a worker that it may pay again without a look at the chain. The Solana example does so, and a thief's copy of the first transaction would then be paid as well.
 

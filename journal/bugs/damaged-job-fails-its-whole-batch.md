@@ -1,6 +1,6 @@
 # One damaged job kept every other job of its batch from ending
 
-**Found by** a helper's review, and shown by a model tester on real processes. 39 sound jobs got `retry` 55 times of 55.
+**Found by** a model's review, and shown by a model tester on real processes. 39 sound jobs got `retry` 55 times of 55.
 
 **Cause.** `Swap` gave one error for all of a caller's rows. A bad page failed every caller of the transaction.
 

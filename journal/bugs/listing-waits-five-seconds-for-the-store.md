@@ -1,6 +1,6 @@
 # A listing of jobs could wait five seconds for a frozen database
 
-**Found by** a helper's review, and shown by a model tester on real processes.
+**Found by** a model's review, and shown by a model tester on real processes.
 
 **Cause.** `Store.List` took no context. Listings also passed the limit of four connections.
 

@@ -1,6 +1,6 @@
 # `policy init` dropped disabled keys and approvers with only a note
 
-**Found by** a helper's review of 0.8.0's defaults.
+**Found by** a model's review of 0.8.0's defaults.
 
 **Cause.** `--lost` fetched the last policy's guards from the parties, but `--offline`, which other commands take too, skipped that. So did any `--version` without `--lost`.
 

@@ -1,6 +1,6 @@
 # A stale copy of the store said that a signed job "has no signature"
 
-**Found by** a helper's review, and shown by a model tester on real processes. A lookup at a copy said `denied` and `unfinished`, just after the job had been signed and its key frozen.
+**Found by** a model's review, and shown by a model tester on real processes. A lookup at a copy said `denied` and `unfinished`, just after the job had been signed and its key frozen.
 
 **Cause.** Batches, lookups and listings each decided which answers to settle. A lookup decided by one answer, and returned another. `unfinished` with `retry` was never settled.
 

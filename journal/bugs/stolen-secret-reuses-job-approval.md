@@ -1,6 +1,6 @@
 # A stolen gateway's secret signs an approved job's message again
 
-**Found by** a helper's review of 0.8.0. The manual gave it as a limit, and a test demanded the extra signature. In 0.7.0 an approval held for one request ID, as it still does outside a gateway's jobs.
+**Found by** a model's review of 0.8.0. The manual gave it as a limit, and a test demanded the extra signature. In 0.7.0 an approval held for one request ID, as it still does outside a gateway's jobs.
 
 **Cause.** A job's approval covers a hash of its name, and no ID. It gives signatures of that one message only, and [no answer denies them](approval-signs-after-never-signed.md) any more.
 

@@ -1,6 +1,6 @@
 # With the coordinators' notes lost too, a restore gave newer labels second keys
 
-**Found by** a helper's review of 0.8.0's defaults. The manual admitted it.
+**Found by** a model's review of 0.8.0's defaults. The manual admitted it.
 
 **Cause.** A restore was the operator's word that no key is missing. Only a coordinator's note or the optional `--keys` could gainsay it, and the lack of both was taken for agreement.
 
