@@ -33,3 +33,4 @@
 | [The first testers of 0.9.0](first-testers-of-0.9.0.md) | What seven model testers ran and found, the tests that became weaker, and the leads |
 | [The speed of 0.9.0](speed-of-0.9.0.md) | Each bar on speed, in turns with 0.8.0, with the CPU that hosts withheld |
 | [The limits of 0.9.0](limits-of-0.9.0.md) | Half an hour, ten million keys, 300 gateways, twenty million rows and three cells, on separate machines. Two bugs, and several misses. |
+| [The later testers of 0.9.0](later-testers-of-0.9.0.md) | What they ran and found, their leads, and the overload limit in turns with the window |
