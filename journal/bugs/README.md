@@ -4,6 +4,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
+- [A `sqlstore` that goes back to before it took a dump signs jobs again](snapshot-from-before-loaded-dump-signs-again.md)
+- [On hosts that stall most of the time, a rise in load is refused for up to 16 s](second-rise-collapses-limit.md)
 - [A heavy overload makes some calls late](overload-makes-calls-late.md)
 - [In an overload, one memory clone gives an ID two signatures](clone-signs-twice-in-overload.md)
 - [A cancel that overtakes one stalled signer stays in doubt](cancel-overtakes-a-signer.md)

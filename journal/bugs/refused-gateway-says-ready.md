@@ -4,7 +4,7 @@
 
 **Cause.** The largest client is refused with 3% of the room left, so the parties stay ready. A gateway asked only whether their policies list its clients.
 
-**Fix.** It is also unready while the parties lack room for every one of its clients. A balancer still falls back on it, so lookups, cancels and freezes go on. `status` still says that the cluster can sign, as it can for a smaller client, and shows `storage_full`.
+**Fix.** It is also unready, and sealed in Vault's API, while the parties lack room for every one of its clients. A balancer still falls back on it, so lookups, cancels and freezes go on. `status` still says that the cluster can sign, as it can for a smaller client, and shows `storage_full`.
 
 **Test.** `TestAGatewayWhoseOnlyClientHasNoRoomIsNotReady` in `test/e2e`.
 

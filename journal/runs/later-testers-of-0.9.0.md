@@ -16,7 +16,7 @@ Five answers in the records broke a row, and the tester judged them excused by t
 
 | Part | Found |
 |---|---|
-| `sqlstore`, the limit, closing an ID, readiness and three commands | Seven faults, all in the new fixes. Four gave a second signature. Two of their scripts now end at a refusal, as meant. |
+| `sqlstore`, the limit, closing an ID, readiness and three commands | Nine faults, all in the new fixes, of which two stay open. Four gave a second signature. Two of their scripts now end at a refusal, as meant. Of 1,662 IDs that it left open beside dissenters, none was stuck. |
 
 ## Leads
 
@@ -24,6 +24,8 @@ Five answers in the records broke a row, and the tester judged them excused by t
 - Bursts of 64 KiB messages at a round trip of 70 ms had 35% refused, and none in 0.8.0. That is one run, before the limit's two fixes.
 - With a clone, the harness's `stale_waits` fails, in 0.8.0 too. The twins may share a ticket in the checker.
 - A running `sqlstore` worker takes a new identity in silence if its table is emptied or made again.
+- Copies of one `sqlstore` that are meant to part, as shards or from a template, now stop each other.
+- A gateway with one revoked client, and one without room, probably says that it is ready.
 - A gateway's `accept-loss` excuses later marks of a copy whose clock is behind.
 - `jobs prune` says "forgot" without `--forget` too, and a killed `audit export` leaves a hidden file in `--dir`.
 - A party on a volume of 24 MiB once ran out of space by itself.

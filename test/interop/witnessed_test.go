@@ -16,6 +16,7 @@ import (
 	"keelway.example/oncesig/client/sqlstore"
 	"keelway.example/oncesig/internal/caller/job/durable"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/mark"
 )
@@ -170,6 +171,25 @@ func TestADumpOfATableThatHasNoMarkYetIsTheSameStore(t *testing.T) {
 	if _, refused := old.end("payout", false); !refused {
 		t.Error("both copies ended the job")
 	}
+}
+
+func TestASnapshotFromBeforeADumpWasLoadedIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster, d := testcluster.Start(t, testcluster.Options{}), startPostgres(t)
+	worker := ownJobs{cluster, cluster.Client(), d.open("postgres", postgresPort)}
+	worker.end("kept", false)
+	d.tool("pg_dump", "--data-only", "-f", "dump")
+	d.execute("DROP TABLE oncesig_jobs", sqlstore.Schema)
+	d.copyFiles()
+	d.tool("psql", "-f", "dump")
+	d.must(sqlstore.New(worker.db).AcceptLoss(t.Context()))
+	worker.end("payout", false)
+	d.takeOver()
+	var fault error
+	if _, refused := worker.end("payout", false); !refused {
+		fault = errors.New("the empty table has signed the job again")
+	}
+	known.Bug(t, "snapshot-from-before-loaded-dump-signs-again", fault)
 }
 
 func TestATableWithTwoStoresRowsWaitsForItsOwner(t *testing.T) {

@@ -20,7 +20,7 @@ func (a *API) Transit() transit.Cluster { return forTransit{a, time.Now()} }
 // TransitState is how the coordinator is, in the terms of package transit.
 func (a *API) TransitState() transit.State {
 	m := a.manifest.Load()
-	canSign := a.news().ready && !a.revoked.Load() && a.jobStore != nil && a.jobStore.Failing() == nil
+	canSign := a.news().ready && !a.revoked.Load() && !a.Roomless.Load() && a.jobStore != nil && a.jobStore.Failing() == nil
 	return transit.State{CanSign: canSign, Cluster: a.identity.Cluster, Threshold: m.Threshold, Parties: len(m.Parties)}
 }
 
