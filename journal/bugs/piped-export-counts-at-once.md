@@ -12,4 +12,6 @@
 
 **Test.** `TestAPipedExportCountsOnlyOnceItHasComeBack` in `test/e2e`.
 
+A second tester found two faults in that fix. The same `--after` twice passed for a file that had been moved off the journal's device, which that test now tries. And with no `--after`, the command resolved its working directory, and failed in one that it might not enter. Only the tester's script shows the second.
+
 State: fixed

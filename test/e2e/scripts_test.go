@@ -75,6 +75,13 @@ func TestAPipedExportCountsOnlyOnceItHasComeBack(t *testing.T) {
 	if mark != (journal.Mark{}) {
 		t.Fatalf("an export that may have gone nowhere has moved the mark to %v", mark)
 	}
+	beside := c.file("beside")
+	c.Must(os.WriteFile(beside, first, 0o600))
+	for range 2 {
+		if _, moved := export("--after", beside); moved != mark {
+			t.Fatalf("an export on the journal's own device has moved the mark to %v", moved)
+		}
+	}
 	kept := filepath.Join(dir, "first")
 	c.Must(os.WriteFile(kept, first, 0o600))
 	second, afterFirst := export("--after", kept)

@@ -87,12 +87,14 @@ func awaitOne(anchors []poll) {
 // missesSuccessor refuses a poll that would pass by a successor which may be up, since a gateway there would not hear of its marks.
 func (e *Epochs) missesSuccessor(c *chain) *service.Refusal {
 	installed := c.epochs[0].view.Load().manifest
-	switch next := e.cfg.Note.Memo().Successor(installed.Cluster().ID); {
-	case next == nil || next.FirstCell <= installed.FirstCell:
-	case !e.listedIn(next, installed):
+	next := e.cfg.Note.Memo().Successor(installed.Cluster().ID)
+	follows, signing := next != nil && next.FirstCell > installed.FirstCell, c.signing()
+	linking := func(x *epoch) bool { return time.Since(x.started) < settling && x.view.Load().serving() == nil }
+	switch {
+	case follows && !e.listedIn(next, installed):
 		return &service.Refusal{Code: service.Retry, Message: "the cluster has a successor, which must witness the job store; have its operators add this coordinator"}
-	case time.Since(c.epochs[0].started) < settling && (len(c.ahead.epochs) == 0 || c.ahead.epochs[0].view.Load().serving() == nil):
-		return &service.Refusal{Code: service.Retry, Message: "this coordinator has just started, and is linking to the cluster's successor; try again shortly"}
+	case follows && next != c.ahead.furthest, slices.ContainsFunc(signing[:len(signing)-1], linking):
+		return &service.Refusal{Code: service.Retry, Message: "this coordinator is linking to the cluster's successor; try again shortly"}
 	}
 	return nil
 }

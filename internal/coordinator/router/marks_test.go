@@ -202,6 +202,22 @@ func TestMarksWaitForASuccessorWhoseManifestIsNotInstalled(t *testing.T) {
 	})
 }
 
+func TestAGatewayThatHasLongBeenRunningLinksToASuccessorBeforeItPolls(t *testing.T) {
+	old := fixture.Seeded(1)
+	next := successorOf(t, old)
+	synctest.Test(t, func(t *testing.T) {
+		e, cells := linkedEpochs(old.Manifest, 1)
+		time.Sleep(time.Minute)
+		for _, step := range []func(){func() { hearOf(e, next.Manifest) }, e.lookAhead} {
+			step()
+			ended := showMarks(t, e)
+			if answerAll(cells[0], synced); !strings.Contains(fmt.Sprint(<-ended), "linking") {
+				t.Error("it did without the successor")
+			}
+		}
+	})
+}
+
 func TestJobsGoOnWhileASuccessorIsDownButNotWhereItCouldNeverHearOfThem(t *testing.T) {
 	old := fixture.Seeded(1)
 	next := successorOf(t, old)

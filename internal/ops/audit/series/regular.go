@@ -90,7 +90,8 @@ func Acknowledge(src audit.Source, x audit.Exported, file string, series Name, a
 		return err
 	}
 	if earlier, ours := strings.CutPrefix(rest, string(series)+"\n"); ours {
-		if _, err := os.Lstat(earlier); !errors.Is(err, fs.ErrNotExist) && earlier != file { // no export replaces another
+		replaced := earlier == file && (x.Reached != x.From || !bytes.Equal(mark, x.Reached.Text())) // so it has been moved, unless a pipe follows it again
+		if _, err := os.Lstat(earlier); !errors.Is(err, fs.ErrNotExist) && !replaced {
 			return ErrSameDevice
 		}
 		if err := write(path, mark, string(series)); err != nil {

@@ -125,6 +125,9 @@ func checkOutrun(w io.Writer, sum audit.Exported, inSeries bool) error {
 
 // locate names an export's series and its file, whatever links and working directory led to them.
 func locate(seriesDir, path string) (_ series.Name, file string, _ error) {
+	if path == "" { // a pipe that follows no export
+		return series.ByHand, "", nil
+	}
 	dir, err := filepath.Abs(filepath.Dir(path))
 	if err == nil {
 		dir, err = filepath.EvalSymlinks(dir)
