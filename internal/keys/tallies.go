@@ -46,7 +46,7 @@ type shown struct {
 	checkAt       time.Duration
 	short, proven [wire.TallyKinds]bool
 	lostFreezes   bool // was ever proven
-	predates      bool // its note is from before any unchecked restore
+	predates      bool // its note is from before any unchecked restore, and shows no loss
 }
 
 // Tallies is the party's own. It is a step.
@@ -170,7 +170,7 @@ func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 			}
 		}
 		s.lostFreezes = s.lostFreezes || s.proven[wire.OfFreezes]
-		s.predates = slices.ContainsFunc(noted.Tallies, k.predatesRestore) && s.proven[wire.OfKeys] == s.short[wire.OfKeys]
+		s.predates = slices.ContainsFunc(noted.Tallies, k.predatesRestore) && !s.short[wire.OfKeys]
 		k.reviewRestore()
 		answer(a)
 	})
@@ -184,14 +184,18 @@ func (k *Holder) predatesRestore(t wire.Tally) bool {
 // reviewRestore ends the doubt about a restore. A note lacks the keys that were made while its coordinator
 // was away, so it takes the notes of all, unless a party that has kept its keys agrees with one.
 func (k *Holder) reviewRestore() {
-	if !k.store.Marked(store.RestoreUnchecked) {
+	if !k.copier.Doubts() {
 		return
 	}
 	unseen := slices.DeleteFunc(slices.Clone(k.revision.Coordinators), func(c manifest.Card) bool {
 		return slices.ContainsFunc(k.shown, func(s *shown) bool { return s.predates && s.by.Coordinator == c.Number })
 	})
 	if len(unseen) < len(k.revision.Coordinators) && (len(unseen) == 0 || k.copier.Vouched()) {
-		k.store.Unmark(store.RestoreUnchecked)
+		for _, mark := range []store.Mark{store.RestoreUnchecked, store.CopiedUnchecked} {
+			if k.store.Marked(mark) {
+				k.store.Unmark(mark)
+			}
+		}
 	}
 }
 

@@ -178,6 +178,32 @@ func TestAStaleNoteChecksNoRestore(t *testing.T) {
 	n.checkSure(n.coordinator(2))
 }
 
+func TestANoteThatShowsALossChecksNoRestore(t *testing.T) {
+	t.Parallel()
+	n := newStaleBackup(t, 1, 1, func(n *network) { n.kill(n.coordinator(2)) })
+	n.restoreAlone(0, n.older, func() { n.startDesk(0, 2) })
+	n.kill(n.coordinator(1))
+	for _, x := range n.parties() {
+		n.restart(x)
+	}
+	n.beat()
+	n.checkDoubted(n.coordinator(2))
+}
+
+func TestNotesCheckARestoreWhoseDiskIsGone(t *testing.T) {
+	t.Parallel()
+	n := newStaleBackup(t, 1, 1, nil)
+	n.restoreAlone(0, n.latest, func() { n.kill(n.coordinator(2)) })
+	n.wipeAll([]*node{n.first(0)})
+	n.beat()
+	if !n.first(0).copier.Doubts() {
+		t.Fatal("one note has ended the doubt")
+	}
+	n.startDesk(0, 2)
+	n.beat()
+	n.checkSure(n.coordinator(1))
+}
+
 func TestOneNoteChecksARestoreAmongPartiesThatHaveKeptTheirKeys(t *testing.T) {
 	t.Parallel()
 	n := newStaleBackup(t, 1, 1, func(n *network) { n.kill(n.coordinator(2)) })

@@ -4,6 +4,9 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
+- [A gateway that a successor does not list says that it is ready for jobs](unlisted-gateway-says-ready-for-jobs.md)
+- [A returning cell signs what the old epoch revoked, if the cell that saw the grant is down](returning-cell-still-ignores-revocation.md)
+- [A cell waits for a twin that has been removed, and denies its own operators' grants](removed-twin-leaves-grants-denied.md)
 - [A `sqlstore` that goes back to before it took a dump signs jobs again](snapshot-from-before-loaded-dump-signs-again.md)
 - [On hosts that stall most of the time, a rise in load is refused for up to 16 s](second-rise-collapses-limit.md)
 - [A heavy overload makes some calls late](overload-makes-calls-late.md)
@@ -398,6 +401,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Backups (`keys/backup`)
 
+- [Once the restored party's disk was gone, no note ended the doubt](notes-never-check-copied-doubt.md)
+- [A note that showed a loss ended the doubt about a restore](note-that-shows-loss-ends-doubt.md)
 - [With the notes lost too, a restore outside the lowest cell gave newer labels second keys](restore-in-second-cell-frees-labels.md)
 - [With two cells, a routine restore stops the making of keys](restore-beside-second-cell-makes-no-key.md)
 - [With the coordinators' notes lost too, a restore gave newer labels second keys](unchecked-restore-frees-labels.md)
@@ -445,6 +450,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Succession, import and export (`keys/succession`, `keys/importing`, `keys/export`)
 
+- [A gateway signed a job again while it linked to a successor](gateway-signs-before-it-links-to-successor.md)
 - [At a second refresh, `succession finish` passed over a stale `--destroy` path](finish-trusts-last-refreshs-list.md)
 - [`succession check` failed while owners froze keys](check-fails-while-keys-are-frozen.md)
 - [A successor's cell that missed a grant ignores the old epoch's revocation](returning-cell-ignores-old-revocation.md)

@@ -17,6 +17,8 @@ Five answers in the records broke a row, and the tester judged them excused by t
 | Part | Found |
 |---|---|
 | `sqlstore`, the limit, closing an ID, readiness and three commands | Nine faults, all in the new fixes, of which two stay open. Four gave a second signature. Two of their scripts now end at a refusal, as meant. Of 1,662 IDs that it left open beside dissenters, none was stuck. |
+| Restores, freezes and a successor's policies | Four faults in about 45 scenarios. Two were wrong answers, of which one stays open. |
+| Jobs across a succession, exports and room | Six faults. Two, with one cause, gave a second signature and an untrue `never_signed`. One stays open, and one was the manual's figure for a quiet client. |
 
 ## Leads
 

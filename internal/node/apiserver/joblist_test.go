@@ -188,6 +188,16 @@ type unheardStore struct{ jobs.Store }
 
 func (unheardStore) Refresh(context.Context) error { return errors.ErrUnsupported }
 
+func TestAGatewayWithNoRoomIsUnready(t *testing.T) {
+	r := newRig(t, apitest.NewJobStore().In("ours"))
+	for _, roomless := range []bool{true, false} {
+		r.Server.SetRoomless(roomless)
+		if ready, vault := r.get("/readyz"), r.get("/v1/sys/health"); (ready.status != 200) != roomless || (vault.status != 200) != roomless {
+			t.Errorf("with no room (%t), it says %s and %s", roomless, ready.body, vault.body)
+		}
+	}
+}
+
 func TestTheStatusSaysWhyEveryJobFails(t *testing.T) {
 	revoked := newRig(t, apitest.NewJobStore().In("ours"))
 	if got := revoked.get("/v1/status"); strings.Contains(string(got.body), "jobs_failing") {

@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"keelway.example/oncesig/internal/base/ident"
+)
 
 func TestACellIsHungOnlyWhileTooFewDisksAnswer(t *testing.T) {
 	scenario(t, func(w *world) {
@@ -48,6 +52,7 @@ func TestACellIsCrampedOnlyWhileTooFewPartiesHaveRoom(t *testing.T) {
 		}
 		w.run(500 * ms)
 		w.require(c1.coordinator.Cramped(), "its only client is refused, and that goes unnoticed")
+		w.require(c1.coordinator.NoRoomFor(w.fixture.Client.ID()) && !c1.coordinator.NoRoomFor(ident.Client{1}), "it cannot tell which client")
 		resize(1 << 30)
 		w.require(!c1.coordinator.Cramped(), "the cell stays cramped")
 	})
