@@ -12,16 +12,18 @@ Past its limit, does the system refuse promptly, stay within its memory, lose no
 | `three-cells-500k` | 21 signers, 21 coordinators, and the load's machines |
 | `machines-lose-power` | Seven 4-core machines in three sites, and one for the load at each |
 
+The coordinators' limit, the path of a job and the parties' memory changed after the first runs. So the half hour, the 300 gateways and the jobs through 30 ran again, on clusters of the same sizes.
+
 ## The answer
 
 | Load | Result | Past the limit |
 |---|---|---|
 | Half an hour at the peak | **Missed** in its first five minutes, with 98.8%. The other five windows had 100%. | With full disks it refused, and signed again within a second of having room. |
 | Ten million cold keys | 100% by ID; **96%** by label in the first 30 s | On disks of 3,000 operations a second it refused for 112 s, and recovered under the load. |
-| 300 gateways | 99.98% | At six times the peak it signed 79,000 a second, refused the rest within a second, and kept 99.97% straight after. |
-| Jobs through 30 gateways | **68%** in batches. The database carried 23,000 a second, and about half of that with a standby. | Refusals, but some answers took over a second at a leap from idle |
+| 300 gateways | 99.98%; **88%** with a later build on busier hosts | At six times the peak it signed 79,000 or 61,000 a second, and refused the rest within a second. Straight after, it kept 99.97% or **84%**. |
+| Jobs through 30 gateways | **68%** in batches with no standby. With one, and a later build, **16%**, and **73%** at 9,000 a second. | Refusals, but some answers took over a second at a leap from idle |
 | Twenty million rows | About 3,000 a second fit, and **under 4%** of those were in time beside a prune | Refusals within a second, but **it signs under half of what it could** |
-| `three-cells-500k` | **87%** in the worst 10 s, on hosts that withheld much CPU | Refusals within a second |
+| `three-cells-500k` | **87%** in the worst 10 s, on hosts that withheld much CPU | Offered a million a second, it refused within a second and kept within its memory. Half the load then had **94%**. |
 | `machines-lose-power` on 4 cores | **13% and 16%** in the worst 10 s | It recovered, and lost no signature. **8,333 and 16,096 IDs were in doubt** at the end. |
 
 No run gave an invalid signature, or two for one ID or job. Only the first load was captured, so only there was nonce reuse checked. Two bugs are fixed: [a coordinator that makes keys passed its memory](../bugs/making-keys-passes-coordinators-memory.md), and [a prune made jobs late](../bugs/prune-makes-jobs-late.md).
@@ -71,6 +73,19 @@ Seven 4-core signers served 60 gateways on each of five 8-core machines, with `c
 
 Every attempt was answered within a second, and none ended in doubt. Parties stayed within 1,265 MiB. Of the 120 gateways that we looked at, all stayed within 174 MiB but the one that had made the keys, which reached **250**. In the last run 958 calls got "too few parties are reachable" while every link was up. We suppose that those gateways had no nonces leased yet.
 
+These runs are of `3e67a9e0`, on other machines. The load's machine was replaced after the first three.
+
+| Run | Most withheld from a signer; gateways' machine; the load's | Signed a second | Worst 10 s | Never signed |
+|---|---|---|---|---|
+| As written. The harness sent up to 0.5 s late. | 35%; 28%; 39% | 29,568 | **65.0%** | 3,331 |
+| `--scale 6`. It sent up to 23 s late, and one answer took over a second. | 8%; 19%; 23% | 56,231 | 0% | 861,185 |
+| As written, straight after. It sent up to 0.3 s late. | 18%; 10%; 43% | 29,744 | **64.3%** | 0 |
+| As written; 11.5 V | 43%; 38%; little | 29,699 | **88.2%** | 664 |
+| `--scale 6` | 55%; 14%; little | 60,920 | 22.9% | 2,364,923 |
+| As written, straight after | 43%; 20%; little | 29,396 | **83.5%** | 6,074 |
+
+No gateway passed 182 MiB, the one that made the keys included. **The two builds did not run in turns, so these runs do not tell a regression from busier hosts.** In the first run of `e1e0f713`, no machine lost over 16%.
+
 ## Jobs through 30 gateways
 
 The same signers served 30 gateways, and PostgreSQL 15 had 8 cores of its own. The load was 15 to 30 s of `peak.json`. "Two polls" is a trial build in which a job is also witnessed before it is signed, as in this release. "Company" adds [a patch](limits-of-0.9.0-company.patch) that was not kept.
@@ -89,8 +104,14 @@ The same signers served 30 gateways, and PostgreSQL 15 had 8 cores of its own. T
 | Yes | | 30,000 single jobs, on 10,000 TLS connections | 2,474 | **0%** | **342,529** |
 | Yes | Company, after a restart of PostgreSQL | 9,000 | | **73%**, 99.3%, 99.95% | |
 | Yes | | 30,000 single jobs, on 60 HTTP/2 connections | 8,027 | **2, 12, 15%** | **311,796** |
+| Yes | `3e67a9e0`, on other machines, with a starved load | 9,000 | 8,933 | **63, 70, 59%** | 0 |
+| Yes | The same | 30,000 | 21,061 | **10, 11, 15%** | **653** |
+| Yes | The same | 120,000 | 29,355 | 0% | **12,503** |
+| Yes | The same, straight after | 9,000 | 8,668 | **77, 41, 47%** | 0 |
+| Yes | `3e67a9e0`, with another machine for the load | 9,000 | 8,832 | **82, 88, 73%** | 0 |
+| Yes | The same | 30,000 | 12,267 | **24, 16, 33%** | 0 |
 
-**The database's CPU binds.** It was 55 to 77% busy, with up to 35 processes ready to run, and took about 280 µs a job. The gateways made 540 to 1,020 transactions a second, and no one statement stood out. All rows with a standby but the last but one began seconds after the gateways were restarted.
+**The database's CPU binds.** It was 55 to 77% busy, with up to 35 processes ready to run, and took about 280 µs a job. The gateways made 540 to 1,020 transactions a second, and no one statement stood out. Before `3e67a9e0`, every row with a standby began seconds after a restart of the gateways, or of PostgreSQL where it says so. With `3e67a9e0` the median at 9,000 a second is 207 ms, of which the two polls take 76, so such a crowd has little time to spare.
 
 The two rows of single jobs say little of the product: the load's machine sent up to 3.8 s and 0.8 s late. The gateways' own timing stayed under a second. We did not trace where the other calls waited.
 
@@ -124,8 +145,10 @@ SQL filled the table, twins included, in nine minutes and 17 GB. Two of its inde
 | Run | Signed a second | In time, in each 10 s | Worst 10 s | Never signed | Most memory, party; coordinator |
 |---|---|---|---|---|---|
 | As written; median 152 ms; 2.5 V | 468,574 | 89 to 95% | **86.7%** | 803,513 of 47.7 million | 1,333 MiB; 872 |
+| `--scale 2 --seconds 40`, with no fault | 569,020 | 66, 41, 42, 43% | 39.9% | 12.6 of 35.5 million | The same |
+| `--scale 0.5 --seconds 30`, straight after | 210,813 | 97, 96, 96% | **94.2%** | 9,643 of 6.4 million | The same |
 
-Every attempt was answered within a second, and none ended in doubt. **The workload has still never passed,** and the fault hardly shows in it. Hosts withheld 55% of one coordinator at the far site for the whole run, and up to 41% of a load machine. That site's callers kept 68 to 77% in their worst 10 s, and the others 87 to 98%.
+Every attempt was answered within a second, and none ended in doubt. **The workload has still never passed,** and the fault hardly shows in it. Hosts withheld 55% of one coordinator at the far site for the whole run, and up to 41% of a load machine. That site's callers kept 68 to 77% in their worst 10 s, and the others 87 to 98%. In the last run hosts withheld half of a coordinator, and about 40% of two signers.
 
 ## Seven small machines
 
