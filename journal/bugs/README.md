@@ -360,6 +360,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
 - [A party that has lost its place in a coordinator's freezes reads all their names before it serves it](gate-reads-all-names-again.md)
 - [A saga demanded a handover from parties that had provably lost a freeze](saga-demands-handover-without-lost-freeze.md)
+- [A saga demanded at once that the old epoch obey a thaw](saga-hurries-thaw-in-old-epoch.md)
 - [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
 - [A coordinator's file of freezes is overwritten if it cannot be read, and a failed write is only logged](kept-freezes-fail-in-silence.md)
 - [A damaged log of freezes is never written anew](damaged-log-of-freezes-stays-damaged.md)
@@ -555,6 +556,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After one new grant, a successor can ignore what all the old operators revoke](one-new-grant-hides-old-revocation.md)
 - [A cell added to a successor denies its new clients, and blocks the retirement](new-cell-denies-successors-client.md)
 - [A successor makes keys past a cap that the old epoch has lowered](successor-ignores-old-epochs-cap.md)
+- [A saga demanded a revocation that the successor had lost, and the old epoch had never renewed](saga-demands-overruled-revocation.md)
 
 ### Keys and cells (`keys`, `coordinator/desk`, `coordinator/router`)
 

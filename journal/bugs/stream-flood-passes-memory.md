@@ -18,6 +18,6 @@ The first attempt had mended a sixth: a call that is turned away keeps 16 bytes 
 
 **Cost.** Two allocations more for each call. The runs read the process's memory; none was under a cgroup's limit.
 
-**Test.** `TestGRPCIsNotGivenInputForACallThatHasEnded`, `TestAnUnansweredCallKeepsNoOtherOfItsBatch`, `TestStreamsThatAreEvictedAndHaveYetToEndHoldABoundedAmount`, `TestCallsStayOnTheAccountOfAStreamThatHasGone` and `TestUnreadAnswersOfStreamsStayOnTheirCallersAccount`, under `internal/node/apiserver`.
+**Test.** `TestGRPCIsNotGivenInputForACallThatHasEnded`, `TestAnUnansweredCallKeepsNoOtherOfItsBatch`, `TestStreamsThatAreEvictedAndHaveYetToEndHoldABoundedAmount`, `TestCallsStayOnTheAccountOfAStreamThatHasGone` and `TestUnreadAnswersOfStreamsStayOnTheirCallersAccount`, under `internal/node/apiserver`. None reads the memory of a process, so the first case is [kept](../cases/stream-flood-passes-memory.mjs).
 
 State: fixed

@@ -92,6 +92,27 @@ func TestACallSaysHowOftenItHasBeenSent(t *testing.T) {
 	}
 }
 
+func TestABatchThatIsChangedAfterItsProofEndsTheStream(t *testing.T) {
+	r := newRig(t, apitest.Shared)
+	maker := credential.NewMaker(r.cluster.Manifest, approval.NewTagger(r.cluster.Client, r.cluster.Manifest))
+	for name, spoil := range map[string]func(*pb.CallBatch){
+		"another message": func(b *pb.CallBatch) { b.Calls[0].Message = []byte("ho") },
+		"another call ID": func(b *pb.CallBatch) { b.Calls[0].CallId++ },
+		"one more call":   func(b *pb.CallBatch) { b.Calls = append(b.Calls, r.tried(2, "b", 8)) },
+	} {
+		r.auth = maker.Header(credential.SignStream, time.Now())
+		ctx, api := r.dial()
+		stream, _ := api.SignStream(ctx)
+		greeting := r.next(stream)
+		batch := maker.Stream(uint16(greeting.Coordinator), greeting.Challenge).Prove(&pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7)}})
+		spoil(batch)
+		r.send(stream, batch)
+		if _, err := stream.Recv(); status.Code(err) != codes.Unauthenticated || r.Calls.Load() != 0 {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestAStoppingStreamTakesNoCallAndAnswersThoseUnderWay(t *testing.T) {
 	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
 		r := rigOf(t, cluster)

@@ -21,6 +21,7 @@ type plant struct {
 	signing, away time.Duration // for each job, and for any
 	door          time.Duration // the longest that a call may queue for the parties
 	stalls        bool          // the store's disk does, in every tenth commit
+	limit         time.Duration // within which a job is in time
 	stuck         string        // the message that the parties are slow to sign
 
 	free, written         time.Time // when the parties and the store will have done all that they have
@@ -29,7 +30,7 @@ type plant struct {
 }
 
 func newPlant(t *testing.T, writing, signing time.Duration) *plant {
-	p := &plant{world: newWorld(t, 0), signing: signing, away: 20 * time.Millisecond, door: 80 * time.Millisecond}
+	p := &plant{world: newWorld(t, 0), signing: signing, away: 20 * time.Millisecond, door: 80 * time.Millisecond, limit: 250 * time.Millisecond}
 	p.commits = gather.Queue[store.Write, store.Row]{Rounds: 1, Batch: 1024, Gap: 10 * time.Millisecond, Backlog: 16 << 10, Stall: time.Second}
 	p.commits.Serve = func(writes []store.Write) (rows []store.Row, _ error) {
 		wait := 2 * time.Millisecond
@@ -96,7 +97,7 @@ func (p *plant) offer(g *jobs.Gateway, rate int, length time.Duration) {
 			for _, result := range g.Sign(began, requests) {
 				p.locked(func() {
 					if result.Refusal == nil {
-						if p.signed++; time.Since(began) <= 250*time.Millisecond {
+						if p.signed++; time.Since(began) <= p.limit {
 							p.inTime++
 						}
 					}
@@ -144,16 +145,20 @@ func TestAnOverloadIsRefusedThoughTheDoorIsPatient(t *testing.T) {
 	})
 }
 
+// Each of a job's two polls takes up to 20 ms, so from 200 ms away it may be late by one.
 func TestAFailoverToDistantPartiesIsNoOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := newPlant(t, 0, 0)
-		g := jobs.New(p, "ours", p)
-		p.offer(g, 10_000, time.Second)
-		p.locked(func() { p.away = 180 * time.Millisecond }) // and each poll takes up to 20 ms
-		if p.offer(g, 10_000, 2*time.Second); p.inTime != 30_000 {
-			t.Errorf("%d of 30,000 were in time", p.inTime)
-		}
-	})
+	const ms = time.Millisecond
+	for away, limit := range map[time.Duration]time.Duration{180 * ms: 250 * ms, 200 * ms: 270 * ms} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPlant(t, 0, 0)
+			g := jobs.New(p, "ours", p)
+			p.offer(g, 10_000, time.Second)
+			p.locked(func() { p.away, p.limit = away, limit })
+			if p.offer(g, 10_000, 2*time.Second); p.inTime != 30_000 {
+				t.Errorf("%v away, %d of 30,000 were in time", away, p.inTime)
+			}
+		})
+	}
 }
 
 func TestADistantGatewaySoonHasRoomForTwiceItsLoad(t *testing.T) {

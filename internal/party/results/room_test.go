@@ -28,7 +28,7 @@ func sized(s, from, to, size int) (recs []results.Record) {
 }
 
 func TestMessagesGoBeforeSignatures(t *testing.T) {
-	const quota, stamps = 1 << 20, 44
+	const quota, stamps, quietRows = 1 << 20, 44, 86
 	r := newRig(t, quota)
 	for s := range stamps {
 		r.fill(s, 200) // 108 bytes each, without their details
@@ -44,6 +44,8 @@ func TestMessagesGoBeforeSignatures(t *testing.T) {
 	for s := range stamps {
 		r.expectSignatures("under the quota", s, 0, 200, 200)
 	}
+	r.expect("the oldest, while its client was quiet", 0, 0, quietRows, quietRows)
+	r.expect("the rest of the oldest, whole", 0, quietRows, 200, 0)
 	r.expect("the oldest since its client was busy, whole", 1, 0, 200, 0)
 	r.expect("the newest, whole", stamps-1, 0, 200, 200)
 	if got := r.get(1, 1); !got.Bare || !got.UndoLost || r.get(1, 5).UndoLost {
@@ -75,7 +77,7 @@ func TestAnOpenStampKeepsEverySignature(t *testing.T) {
 	table, n := r.store.Begin(stamp(2)), 0
 	for ; r.store.Free() > 0; n += 100 {
 		put(table, 2, n, n+100)
-		if r.host.Advance(20 * time.Millisecond); r.store.Bytes() > quota || r.disk.Used() > quota+4<<10 { // the log is in journal/
+		if r.host.Advance(20 * time.Millisecond); r.store.Bytes() > quota || r.used() > quota || r.disk.Used() > quota+4<<10 { // the log is in journal/
 			t.Fatalf("%d bytes on disk, and still not full", r.disk.Used())
 		}
 	}

@@ -161,6 +161,16 @@ func (r *rig) files(suffix string) []string {
 	return names
 }
 
+// used is what the store's own directory takes.
+func (r *rig) used() (bytes int64) {
+	for _, f := range r.disk.Files() {
+		if strings.HasPrefix(f.Name, results.Dir+"/") {
+			bytes += f.Size
+		}
+	}
+	return bytes
+}
+
 func TestResultsAreServedAtEveryStageOfTheirLife(t *testing.T) {
 	r := newRig(t, 1<<30)
 	table := r.store.Begin(stamp(1))
@@ -267,6 +277,52 @@ func TestCopiedFilesAreNotBelieved(t *testing.T) {
 		r.restart(2)
 		r.expect("over "+step.suffix, 2, 0, 100, step.whole)
 		r.expectSignatures("over "+step.suffix, 2, 0, 100, step.signatures)
+	}
+}
+
+func TestCopiedDetailsOfAQuietClientAreNotBelieved(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.fill(1, 20)
+	r.fill(2, 20)
+	files := r.files(".msg")
+	if len(files) != 2 || len(r.files(".busy.msg")) != 0 {
+		t.Fatalf("it has %v", files)
+	}
+	data, _ := r.disk.Read(files[0])
+	_ = r.disk.Replace(files[1], data)
+	r.restart(2)
+	r.expect("over its details", 2, 0, 20, 0)
+	r.expectSignatures("over its details", 2, 0, 20, 20)
+}
+
+// The two kinds of one part have pages at the same places, and of the same lengths.
+func TestDetailsOfTheOtherKindAreNotBelieved(t *testing.T) {
+	const rows, size = 20, 760
+	r := newRig(t, 1<<30)
+	table := r.store.Begin(stamp(1))
+	recs := sized(1, 0, 2*rows, size)
+	for i := range recs {
+		recs[i].Result.Path, recs[i].Undo = "", nil
+	}
+	table.Put(recs)
+	table.Close()
+	r.store.Flush(func(error) {})
+	r.host.Advance(time.Second)
+	files := r.files(".msg")
+	if len(files) != 2 {
+		t.Fatalf("it has %v", files)
+	}
+	busy, _ := r.disk.Read(files[0])
+	quiet, _ := r.disk.Read(files[1])
+	if len(busy) != len(quiet) {
+		t.Fatalf("they have %d and %d bytes", len(busy), len(quiet))
+	}
+	_, _ = r.disk.Replace(files[0], quiet), r.disk.Replace(files[1], busy)
+	r.restart(2)
+	for i := range recs {
+		if got := r.get(1, i); !got.Bare {
+			t.Fatalf("row %d came back with key %x", i, got.Result.Key)
+		}
 	}
 }
 

@@ -72,6 +72,7 @@ func TestAPartyThatRefusesAClientNeitherShowsNorDeniesItsSignature(t *testing.T)
 	for name, sign := range map[string]func(*world, *process, request){
 		"a result": func(w *world, via *process, r request) { w.mustSign(via, r) },
 		"a share":  func(w *world, via *process, r request) { w.halt(via, r) },
+		"a vote":   func(w *world, via *process, r request) { w.haltAfterVote(via, r) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			revocations(t, func(w *world, edit func(*policy.Rules)) {
@@ -91,8 +92,8 @@ func TestAPartyThatRefusesAClientNeitherShowsNorDeniesItsSignature(t *testing.T)
 				w.run(100 * ms)
 				f := (*findings)[0].m.Findings[0]
 				refuses := f.Verdict.Denies() && f == wire.Finding{Verdict: f.Verdict}
-				owns := f.Dissent.Denies() && f == wire.Finding{Verdict: wire.Vacant, Dissent: f.Dissent, Signed: true, Age: f.Age}
-				w.require(name == "a result" && refuses || name == "a share" && owns, "it said %+v", f)
+				owns := f.Dissent.Denies() && f == wire.Finding{Verdict: wire.Vacant, Dissent: f.Dissent, Signed: true, Voted: name == "a vote", Age: f.Age}
+				w.require(name == "a result" && refuses || name != "a result" && owns, "it said %+v", f)
 			})
 		})
 	}

@@ -237,6 +237,11 @@ func (s *saga) disable(e *era, key ident.Key) {
 
 func (s *saga) enable(e *era, key ident.Key) {
 	s.ledger.Lift(func(f *ledger.Fact) bool { return f.Key == key.String() })
+	if newest := s.eras[len(s.eras)-1]; e != newest {
+		newest.enabled = slices.DeleteFunc(newest.enabled, func(k ident.Key) bool { return k == key })
+	} else if e.number > 1 && e.Policies[0].Disables(key) && s.eras[0].Policies[0].Disables(key) {
+		e.enabled = append(e.enabled, key)
+	}
 	s.amend(e, func(r *policy.Rules) {
 		r.Disabled = slices.DeleteFunc(r.Disabled, func(k ident.Key) bool { return k == key })
 	})
@@ -257,7 +262,7 @@ func (s *saga) amend(e *era, edit func(*policy.Rules)) {
 // revokeKey disables a key in every epoch that a coordinator serves, and runs `policy await` there.
 func (s *saga) revokeKey(n *node, key ident.Key) {
 	v := s.visit(n)
-	fact := s.ledger.Ask(ledger.Fact{Kind: ledger.Revocation, Epoch: v.era.number, Key: key.String()})
+	fact := s.ledger.Ask(ledger.Fact{Kind: ledger.Revocation, Epoch: v.era.number, Key: key.String(), Overruled: slices.Contains(v.era.enabled, key)})
 	s.noteStopped(key)
 	epochs := n.manifest.Signing()
 	for _, m := range epochs {

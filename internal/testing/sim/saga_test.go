@@ -57,6 +57,8 @@ type era struct {
 	arrived bool // a handover to it has ended
 	blank   bool // the last one said that no party is known to be new or whole
 	asked   bool // for a key
+
+	enabled []ident.Key // that its operators have enabled again, and those of the epoch before have not
 }
 
 // tell runs a script, heals the cluster and judges it. No other test may run meanwhile.

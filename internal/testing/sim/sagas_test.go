@@ -139,6 +139,18 @@ var retold = []struct{ name, script string }{
 		"2-of-3 1; stop c2;" + strings.Repeat("heap c1;", 10) + "save A; wait 60s; freeze first c1; rest; stop e1.1.1; start e1; wait 66s; restore e1 A; start e1; rest; check",
 	},
 	{"a note that has counted a freeze and not copied it", "2-of-3 97496203413238; slow e1; freeze first c1; succeed; wipe c1,c2; start e2,c1,c2; wait 4ms; rollback e1 A"},
+	{
+		"a thaw that the old epoch takes late",
+		"2-of-3 256; freeze first c2; rest; succeed; handover c1; restore e1 Y; rollback c1,c2 Y; start e1,c1,c2; rest; install c1,c2; rollback c2 Z; wait 35ms; thaw first c1 &",
+	},
+	{
+		"a second revocation that the successor loses",
+		"2-of-3 1324; succeed; handover c2; install c1,c2; revoke second c1; enable second; save C; stop c2; revoke second c1; rollback e2 C; rollback c1 C",
+	},
+	{
+		"a first revocation that the successor loses",
+		"2-of-3 1324; succeed; handover c2; install c1,c2; rest; save C; stop c2; revoke second c1; rollback e2 C; rollback c1 C",
+	},
 	{"a power cut in a new cell", "2-of-3 1253; grow; wait 34ms; cut e1.2"},
 }
 

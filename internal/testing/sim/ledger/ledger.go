@@ -11,6 +11,8 @@
 //
 // A party that starts must also know, but for thaws, what a coordinator of its epoch does that runs on beside it with no fault (rule 43).
 //
+// A thaw is done without the epochs before its own, so it binds those only after a rest (rule 36).
+//
 // Word of a lost key comes from a coordinator alone, and a party need keep it only until it stops or that one loses its disk.
 //
 // A fact binds a call if the call's coordinator must know it, or any t parties of the call's cell include one
@@ -72,6 +74,10 @@ type Fact struct {
 	Key   string // which a Label has once it is confirmed
 	Ends  *Fact  // the freeze that a Thaw names
 	Call  *Call  // that asks for a Label
+
+	// Overruled says of a Revocation that the epoch before had the key disabled already, and that its own had enabled it since.
+	// The old policies then gain nothing, so they tell no later epoch of it.
+	Overruled bool
 
 	asked, answered moment
 	confirmed       bool
@@ -254,10 +260,16 @@ func (l *Ledger) Made(f *Fact, key string, via Node, c Cell) {
 
 // holds reports whether any t parties of a cell include one that must know a fact.
 func (l *Ledger) holds(f *Fact, c Cell) bool {
-	if most, said := f.withstands[c]; said && l.replacedSince(c, f.asked) <= most {
+	underWay := f.Kind == Thaw && c.Epoch < f.Epoch && l.rested < f.answered
+	if most, said := f.withstands[c]; said && !underWay && l.replacedSince(c, f.asked) <= most {
 		return true
 	}
 	return l.count(c, func(n Node) bool { return !l.disks[n].knows[f] }) < l.t
+}
+
+// shows is holds, for a cell that must also pass the fact on.
+func (l *Ledger) shows(f *Fact, c Cell) bool {
+	return l.holds(f, c) && (!f.Overruled || c.Epoch == f.Epoch)
 }
 
 func (l *Ledger) binds(f *Fact, via Node, c Cell) bool {
@@ -285,7 +297,7 @@ func (l *Ledger) Rest(links []Link) {
 			reached := func(o Node) bool {
 				return o == n || slices.Contains(links, Link{n, o}) || slices.Contains(links, Link{o, n})
 			}
-			if l.count(n.Cell, reached) >= l.t && l.holds(f, n.Cell) && f.Kind != Label {
+			if l.count(n.Cell, reached) >= l.t && l.shows(f, n.Cell) && f.Kind != Label {
 				l.disk(n).knows[f] = true
 			}
 		}
@@ -318,7 +330,7 @@ func (l *Ledger) pass(from, to Node, epoch int) bool {
 func (l *Ledger) HandOver(from, to Cell) (ended func()) {
 	began, estate := l.tick(), Memory{}.clone()
 	for _, f := range l.facts {
-		estate.knows[f] = f.confirmed && l.holds(f, from)
+		estate.knows[f] = f.confirmed && l.shows(f, from)
 		estate.has[f] = l.count(from, func(n Node) bool { return !l.disks[n].has[f] }) < l.t
 	}
 	for _, set := range []facts{estate.knows, estate.has} {

@@ -23,6 +23,22 @@ func (b book) confirm(kind ledger.Kind, ends *ledger.Fact) *ledger.Fact {
 
 func (b book) freeze() *ledger.Fact { return b.confirm(ledger.Freeze, nil) }
 
+// confirmInBoth is for a change that goes through c1 once that serves the successor.
+func (b book) confirmInBoth(f ledger.Fact) {
+	f.Epoch, f.Key = 2, "key"
+	b.Confirm(b.Ask(f), c1, 3, next, old)
+}
+
+// loseRevocation has the successor and c1 lose one, and the old epoch meet the successor again.
+func (b book) loseRevocation(overruled bool) {
+	b.confirmInBoth(ledger.Fact{Kind: ledger.Revocation, Overruled: overruled})
+	b.wipe(next, 7)
+	b.Replace(c1, ledger.Memory{})
+	b.HandOver(old, next)()
+}
+
+func (b book) thawInSuccessor() { b.confirmInBoth(ledger.Fact{Kind: ledger.Thaw, Ends: b.freeze()}) }
+
 func (b book) create() {
 	b.Made(b.Ask(ledger.Fact{Kind: ledger.Label, Epoch: 1, Label: "a"}), "key", c1, old)
 }
@@ -63,6 +79,7 @@ func TestVerdicts(t *testing.T) {
 		return func(b book) error { return b.Call(via, c).Signed("key") }
 	}
 	denied := func(b book) error { return b.Call(c2, old).Denied("key") }
+	deniedByNext := func(b book) error { return b.Call(c2, next).Denied("key") }
 	renamed := func(b book) error { return b.Call(c2, old).Named("a", "other") }
 	unknownToNext := func(b book) error { return b.Call(c2, next).Unknown("key") }
 	alarm := func(b book) error { return b.Alarm(ledger.Node{Cell: old, Number: 2}, "") }
@@ -85,6 +102,13 @@ func TestVerdicts(t *testing.T) {
 		"denied while frozen":             {func(b book) { b.freeze() }, denied, nil},
 		"denied after a thaw":             {func(b book) { b.confirm(ledger.Thaw, b.freeze()) }, denied, ledger.ErrThawUndone},
 		"denied once the thaw is lost":    {func(b book) { b.confirm(ledger.Thaw, b.freeze()); b.wipe(old, 7) }, denied, nil},
+		"denied by the epoch that thawed": {book.thawInSuccessor, deniedByNext, ledger.ErrThawUndone},
+		"by the one before, at once":      {book.thawInSuccessor, denied, nil},
+		"by that one, after a rest":       {func(b book) { b.thawInSuccessor(); b.rest(c1, old, next) }, denied, ledger.ErrThawUndone},
+		"the old epoch kept a revocation": {func(b book) { b.loseRevocation(false) }, signs(c2, next), ledger.ErrRevokedSigns},
+		"which was no news to it":         {func(b book) { b.loseRevocation(true) }, signs(c2, next), nil},
+		"and still binds it":              {func(b book) { b.loseRevocation(true) }, signs(c2, old), ledger.ErrRevokedSigns},
+		"the successor kept such a one":   {func(b book) { b.confirmInBoth(ledger.Fact{Kind: ledger.Revocation, Overruled: true}); b.wipe(next, 3) }, signs(c2, next), ledger.ErrRevokedSigns},
 		"a second key":                    {book.create, renamed, ledger.ErrSecondKey},
 		"a label that all have lost":      {func(b book) { b.create(); b.wipe(old, 7) }, renamed, nil},
 		"a label that c1 has told of":     {func(b book) { b.create(); b.wipe(old, 7); b.rest(c1, old) }, renamed, ledger.ErrSecondKey},
