@@ -141,7 +141,7 @@ var retold = []struct{ name, script string }{
 	{"a note that has counted a freeze and not copied it", "2-of-3 97496203413238; slow e1; freeze first c1; succeed; wipe c1,c2; start e2,c1,c2; wait 4ms; rollback e1 A"},
 	{
 		"a thaw that the old epoch takes late",
-		"2-of-3 256; freeze first c2; rest; succeed; handover c1; restore e1 Y; rollback c1,c2 Y; start e1,c1,c2; rest; install c1,c2; rollback c2 Z; wait 35ms; thaw first c1 &",
+		"2-of-3 2; freeze first c2; rest; succeed; handover c1; restore e1 Y; rollback c1,c2 Y; start e1,c1,c2; rest; install c1,c2; rollback c2 Z; wait 35ms; thaw first c1; check",
 	},
 	{
 		"a second revocation that the successor loses",
