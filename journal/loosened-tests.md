@@ -127,3 +127,31 @@ These stay as they are:
 | The judge's "stall of one", and a far machine's loss | The first is the cost of sooner verdicts where none stalls. The second is a new case. |
 
 **Still weaker, and not tried:** the upgrade's judge does not see doubt end; the sagas' `lags` and `Ledger.Unconfirmed` excuse every label since the last rest; and the hedges' test is told of a queue, where it once made one. Nor were the testers' scripts, `TestSeeds`' marks, `TestASagaReplaysExactly`, the `DoubtKeys` break or the workloads read again.
+
+## The last fixes of 0.9.0
+
+Another model, which wrote none of them, read the changes to tests, checkers and planted breaks from e1e0f713 to 3b19927f. Each case that it added to the first table failed on a broken build, but for those of `TestMessagesGoBeforeSignatures`, `TestAnOpenStampKeepsEverySignature` and the failover's 200 ms, which were not tried.
+
+| Strict again | What had changed, and what it now demands |
+|---|---|
+| `TestAFailoverToDistantPartiesIsNoOverload` | Its 20 ms are the cost of [a job's second poll](bugs/never-signed-misses-unwitnessed-id.md). The parties 200 ms away are back, and every job must be signed from there within 270 ms. |
+| `TestCopiedFilesAreNotBelieved` | It had come to copy only a busy client's details. Two new tests copy a quiet one's, and swap the two kinds of one part. |
+| `TestMessagesGoBeforeSignatures` | It had stopped looking at the oldest stamp. Exactly the 86 rows that were quiet must be whole. |
+| `TestAnOpenStampKeepsEverySignature` | It allowed 4 KiB for the log in `journal/`, and took the store's word for the rest. The files in `results/` are held to the quota again. |
+| `TestWordOfTriesNeedsTheBatchsProof` | It went with the tries, but no other test had changed a batch's calls after its proof. `TestABatchThatIsChangedAfterItsProofEndsTheStream` does. |
+| `TestAPartyThatRefusesAClientNeitherShowsNorDeniesItsSignature` | Its bare refusal for a share demanded [a bug](bugs/dissenter-keeps-closed-id-in-doubt.md), and it still compares the whole finding. That fix also owns to a vote, which now has a case. |
+
+| Kept | Why |
+|---|---|
+| `TestFullDisk`, one more file; `TestADiskThatCanHoldTheRetentionDoes`, 16 KiB more in 9 MB | The exact costs of [parting the details](bugs/flood-still-costs-others.md) |
+| The flood's expected failure | Its old case is now a plain test, with a restart and rows from amid the flood. Only a busy client's loss is still expected. |
+| `TestAFreezeThatTheOldEpochRegainsReachesTheSuccessor`, with `--keys` | The cost of [a handover's wait for a checked restore](bugs/successor-drops-doubt-of-restore.md). It demands the same of the freeze. |
+| `test/succession.sh`, with `--keys` | One of its listed coordinators has no note, and [a stale note no longer checks a restore](bugs/stale-note-checks-restore.md). `TestNoLabelGetsASecondKeyAfterARestoreInTheSecondCell` still makes a key after a restore with no list. |
+| The break "a writer outlives the acceptance that excuses it" | Each mark now bears its own time, so the check matters only if the acceptance is dated ahead. The new test makes that state, and catches the same edit. The old test is unchanged, and the time has a break of its own. |
+| Tests of tries, hand-overs, `KeyID.Derive`, parties too old for a freeze, and a rush of connections | They went with their code. |
+
+Five cases of the campaign were deleted with their bugs, as `test/open/run` asks. Those of the dissenter and the two restores gave way to simulated tests that cover more states, and that of the many new keys to one on real processes, with half the keys and both kinds of client.
+
+**Weaker:** the flood of streams has a test for each account, and none that reads the memory of a process, so memory that is on no account would pass. [Its script](cases/stream-flood-passes-memory.mjs) is kept.
+
+The sagas' ledger asks less in two places: [a thaw in the old epoch](bugs/saga-hurries-thaw-in-old-epoch.md), and [a revocation that the successor had overruled](bugs/saga-demands-overruled-revocation.md). The sagas' 17 planted breaks, and two new ones, are caught. No second reader has seen those two changes.
