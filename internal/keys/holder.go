@@ -139,7 +139,7 @@ func (k *Holder) use(st *store.Store) {
 		Self: cfg.Self, Manifest: k.revision, Member: k.member, Store: k.store, Roster: NewRoster, BeforeDealing: cfg.BeforeDealing,
 		Gate: cfg.Gate, Closing: func() { k.maker.AbandonAll() },
 		Shown: cfg.Shown, TwinKnows: cfg.TwinKnows, FreezesCarried: cfg.FreezesCarried,
-		FreezesUnheard: cfg.FreezesUnheard, Unstored: cfg.Unstored, Stalled: k.stalled, MayLeave: k.mayLeave,
+		FreezesUnheard: cfg.FreezesUnheard, Unstored: cfg.Unstored, Stalled: k.stalled, MayLeave: k.mayLeave, Forgotten: k.mayDeal,
 	})
 	k.copier = catchup.New(h, catchup.Config{
 		Self: cfg.Self, Manifest: k.revision, Store: k.store, Edition: k.edition, Busy: k.busy, Awaiting: k.Awaiting,

@@ -2,6 +2,7 @@ package succession
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -131,7 +132,7 @@ func (p *Party) forSuccessor(text []byte, reply create.Responder, then func(*dkg
 	case p.Copier.HasAll() != nil:
 		reply.Refuse(wire.KeyLater, p.Copier.HasAll())
 	case p.Copier.Doubts():
-		reply.Refuse(wire.KeyLater, ErrUnchecked)
+		reply.Refuse(wire.KeyLater, cmp.Or(p.Forgotten(), ErrUnchecked))
 	case unsure != nil:
 		reply.Refuse(wire.KeyLater, unsure)
 	default:
@@ -184,7 +185,7 @@ func (p *Party) declare(from ident.Peer, m *wire.Will, reply replier) {
 			return
 		}
 		if p.Copier.Doubters()&^m.Gone != 0 { // this party's own disk may be an old one
-			create.Responder(refuse).Refuse(wire.KeyLater, ErrUnchecked)
+			create.Responder(refuse).Refuse(wire.KeyLater, cmp.Or(p.Forgotten(), ErrUnchecked))
 			return
 		}
 		p.MayLeave(from, m.Noted, func(err error) {

@@ -49,6 +49,8 @@ type Config struct {
 	FreezesUnheard func() ident.PartySet
 	// MayLeave passes done an error if a courier's tallies, or any coordinator's, show that the party has lost keys or freezes (rule 41).
 	MayLeave func(courier ident.Peer, noted wire.Tallies, done func(error))
+	// Forgotten is an error while labels that have keys may seem free, and names a loss that a coordinator proves.
+	Forgotten func() error
 	// Unstored, if not nil, is all that the party's disk may lack (rule 37).
 	Unstored func() []status.Gap
 }
