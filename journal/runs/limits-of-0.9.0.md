@@ -18,7 +18,7 @@ The coordinators' limit, the path of a job and the parties' memory changed after
 
 | Load | Result | Past the limit |
 |---|---|---|
-| Half an hour at the peak | **Missed** in its first five minutes, with 98.8%. The other five windows had 100%. | With full disks it refused, and signed again within a second of having room. |
+| Half an hour at the peak | **Missed twice:** 98.8% and 94.5% in the worst five minutes, and some answers took over a second. A party took at most 1,188 MiB. | With full disks it refused, and signed again within a second of having room. |
 | Ten million cold keys | 100% by ID; **96%** by label in the first 30 s | On disks of 3,000 operations a second it refused for 112 s, and recovered under the load. |
 | 300 gateways | 99.98%; **88%** with a later build on busier hosts | At six times the peak it signed 79,000 or 61,000 a second, and refused the rest within a second. Straight after, it kept 99.97% or **84%**. |
 | Jobs through 30 gateways | **68%** in batches with no standby. With one, and a later build, **16%**, and **73%** at 9,000 a second. | Refusals, but some answers took over a second at a leap from idle |
@@ -41,8 +41,11 @@ They were virtual AMD EPYCs with AVX-512 and 4 GiB a core, on shared hosts, wher
 | As written | **98.80%**, then 100% five times; p99 101 ms | **9,131** of 55 million | 1,188 MiB; 820 | All signed. 216 million shares, each under its own commitment. 283 µs a signature. |
 | 100 s, while another program fills every disk | No result | | | The taps ended on the full disks, and took their nodes with them. That is mended. |
 | 120 s, with room taken from 10 s to 80 s | None meanwhile; 93.9% in the next 10 s, then 100% | **56**, as the room went | 603 MiB; 744 | The refusal named the cause and the remedy. None in doubt. |
+| As written, with `3e67a9e0`, on other machines | 99.97, 99.94, **98.38, 97.45,** 99.87, **94.54%**; p99 377 ms | **61,741** | 1,188 MiB; 969 | 6,258 never signed, and none in doubt. No nonce was reused. 310 µs a signature. |
 
 The first run's late calls came in spells of up to five seconds, nearly all in the first five minutes. In the worst 10 s the coordinators' own timing was as usual, and at the two spells that we looked at, nodes logged only their usual checkpoints. The harness sent late too, and hosts withheld up to half of a machine. So we suspect the tunnels or the load's machine, **but did not show it.** Four parties reached the limit of their disks near the end, and went on signing.
+
+In the last run we also watched the load's machine. Its three largest spells, with 607,000 of the 881,000 late calls, each came while the host withheld two to four of its eight cores, and while it retransmitted up to 11,000 segments a second. The coordinators' own p99 was longer too, and hosts withheld up to two thirds of a signer's machine. Each spell ended by itself.
 
 ## Ten million keys
 
