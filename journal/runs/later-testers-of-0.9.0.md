@@ -31,6 +31,8 @@ Five answers in the records broke a row, and the tester judged them excused by t
 - A gateway's `accept-loss` excuses later marks of a copy whose clock is behind.
 - `jobs prune` says "forgot" without `--forget` too, and a killed `audit export` leaves a hidden file in `--dir`.
 - A party on a volume of 24 MiB once ran out of space by itself.
+- By reading, once a party holds 2,048 marks of `sqlstore`s, old ones that a gateway carries could evict marks that only a successor has.
+- A client's room for streams twice seemed larger for a moment after churn.
 - Not tried: systemd, Kubernetes, sealed secrets, imports and exports of keys, PgBouncer and three cells.
 
 ## The overload limit, in turns
@@ -54,3 +56,18 @@ Each comparison had a fresh 32-core EPYC with AVX2, and three runs a side. Every
 | The limit | 99.47; 99.55; 99.51 | 99.59; 99.80; 99.68 | 98.89; 99.02; 99.09 |
 
 The host withheld 0.4 cores at most.
+
+## The last build, in turns
+
+`e1e0f713` and `3b19927f` are 70 commits apart, so these runs isolate no one change. The machine was as above, and every safety check passed.
+
+| Load | `e1e0f713` | `3b19927f` |
+|---|---|---|
+| `threefold`: in time, % of capacity (bar 90) | 44.5; 64.0; 29.8 | 70.2; 68.9; 69.1 |
+| No answer in 250 ms (bar 0) | 78,957; 41,145; 96,155 | 66,872; 47,613; 58,591 |
+| Worst second after, % (bar 99) | 97.0; 99.7; 98.1 | 98.95; 99.7; 90.7 |
+| `jobs-through-kills --api json`: worst 10 s, % (bar 99) | 65.4; 62.1; 60.2 | 60.8; 51.7; 61.6 |
+| Median, ms | 158; 156; 162 | 197; 182; 205 |
+| PostgreSQL's CPU for a job, µs | 144; 139; 137 | 137; 134; 139 |
+
+Neither build carried the jobs on that machine, where V was 81 to 86 µs. Each worst window began as the killed nodes returned. 0.8.0 once kept 99.78% with 92 µs of PostgreSQL.
