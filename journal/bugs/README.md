@@ -4,6 +4,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
+- [A gateway that was down through a handover polls before it hears of the successor](gateway-polls-before-it-hears-of-successor.md)
 - [A gateway that a successor does not list says that it is ready for jobs](unlisted-gateway-says-ready-for-jobs.md)
 - [A returning cell signs what the old epoch revoked, if the cell that saw the grant is down](returning-cell-still-ignores-revocation.md)
 - [A cell waits for a twin that has been removed, and denies its own operators' grants](removed-twin-leaves-grants-denied.md)

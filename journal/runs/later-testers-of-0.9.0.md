@@ -18,7 +18,7 @@ Five answers in the records broke a row, and the tester judged them excused by t
 |---|---|
 | `sqlstore`, the limit, closing an ID, readiness and three commands | Nine faults, all in the new fixes, of which two stay open. Four gave a second signature. Two of their scripts now end at a refusal, as meant. Of 1,662 IDs that it left open beside dissenters, none was stuck. |
 | Restores, freezes and a successor's policies | Four faults in about 45 scenarios. Two were wrong answers, of which one stays open. |
-| Jobs across a succession, exports and room | Six faults. Two, with one cause, gave a second signature and an untrue `never_signed`. One stays open, and one was the manual's figure for a quiet client. |
+| Jobs across a succession, exports and room | Six faults. Two gave a second signature and an untrue `never_signed`, and a form of the second stays open. So does a lesser one, and one was the manual's figure for a quiet client. |
 
 ## Leads
 
@@ -71,3 +71,12 @@ The host withheld 0.4 cores at most.
 | PostgreSQL's CPU for a job, µs | 144; 139; 137 | 137; 134; 139 |
 
 Neither build carried the jobs on that machine, where V was 81 to 86 µs. Each worst window began as the killed nodes returned. 0.8.0 once kept 99.78% with 92 µs of PostgreSQL.
+
+The same jobs then ran in turns with 0.8.0, on another such machine. **This release is slower.** The cause is not isolated: a job now has two more polls and a twin row.
+
+| | 0.8.0 | `e32c2128` |
+|---|---|---|
+| Worst 10 s, % (bar 99) | 56.2; 97.8; 90.6 | 36.7; 46.4; 52.9 |
+| Median, ms | 152; 98; 108 | 215; 199; 184 |
+| PostgreSQL's CPU for a job, µs | 108; 99; 104 | 138; 138; 132 |
+| Cores withheld | 1.0; 0.2; 0.5 | 0.2; 0.1; 0.1 |

@@ -37,6 +37,14 @@ func (c *cluster) giveUpLostKeys() {
 	c.Start(c.Coordinators...)
 }
 
+// endDoubt takes the manual's step for a restore that no note can check.
+func (c *cluster) endDoubt() {
+	p := c.Party(1)
+	c.Stop(p)
+	c.Must(os.Remove(filepath.Join(p.DataDir, "keys/restore-unchecked")))
+	c.Start(p)
+}
+
 // restoreAll restarts every node, with nothing on the parties' disks but a backup.
 func (c *cluster) restoreAll(backup string, flags ...string) {
 	c.Stop(c.Coordinators...)
@@ -227,6 +235,8 @@ func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAKey(t *testing.T) {
 	c.restoreAll(older)
 	c.hidesNoKey("late", "restore the latest backup")
 	c.giveUpLostKeys()
+	c.awaitOutput(false, "restore with --keys", 1, "keys", "create", "--timeout", "3s", "late")
+	c.endDoubt()
 	c.awaitOutput(true, "another", 1, "keys", "create", "another")
 }
 
@@ -259,6 +269,7 @@ func TestACoordinatorWithNoNoteHidesNoLossFromAnother(t *testing.T) {
 	c.Must(os.Remove(c.keysNote(blank)))
 	c.Start(blank)
 	c.Restart(c.Parties...) // which remember what the other has shown them
+	c.endDoubt()
 	api := c.Client(blank)
 	for _, label := range []string{"as-many", "more"} {
 		c.Await(func() error {
