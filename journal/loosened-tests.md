@@ -150,8 +150,8 @@ Another model, which wrote none of them, read the changes to tests, checkers and
 | The break "a writer outlives the acceptance that excuses it" | Each mark now bears its own time, so the check matters only if the acceptance is dated ahead. The new test makes that state, and catches the same edit. The old test is unchanged, and the time has a break of its own. |
 | Tests of tries, hand-overs, `KeyID.Derive`, parties too old for a freeze, and a rush of connections | They went with their code. |
 
-Five cases of the campaign were deleted with their bugs, as `test/open/run` asks. Those of the dissenter and the two restores gave way to simulated tests that cover more states, and that of the many new keys to one on real processes, with half the keys and both kinds of client.
+Five cases of the campaign were deleted with their bugs, as `test/open/run` asks. Those of the dissenter and the two restores gave way to simulated tests that cover more states, and that of the many new keys to one on real processes, with half the keys and both kinds of client. All the scripts but that one were run once more, and held.
 
 **Weaker:** the flood of streams has a test for each account, and none that reads the memory of a process, so memory that is on no account would pass. [Its script](cases/stream-flood-passes-memory.mjs) is kept.
 
-The sagas' ledger asks less in two places: [a thaw in the old epoch](bugs/saga-hurries-thaw-in-old-epoch.md), and [a revocation that the successor had overruled](bugs/saga-demands-overruled-revocation.md). The sagas' 17 planted breaks, and two new ones, are caught. No second reader has seen those two changes.
+The sagas' ledger asks less in two places: [a thaw in the old epoch](bugs/saga-hurries-thaw-in-old-epoch.md), and [a revocation that the successor had overruled](bugs/saga-demands-overruled-revocation.md). The sagas' 17 planted breaks, and two new ones, are caught, and 1,300 fresh seeds pass: from 500001 to 500800, and 600001 to 600500. No second reader has seen those two changes.
