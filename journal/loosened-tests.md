@@ -155,5 +155,5 @@ Five cases of the campaign were deleted with their bugs, as `test/open/run` asks
 **Weaker:** the flood of streams has a test for each account, and none that reads the memory of a process, so memory that is on no account would pass. [Its script](cases/stream-flood-passes-memory.mjs) is kept.
 
 
-`TestARestartedCoordinatorNoticesThatEveryPartyHasLostAKey` and `TestACoordinatorWithNoNoteHidesNoLossFromAnother` made keys after a restore that no note could check, which only [a bug](bugs/note-that-shows-loss-ends-doubt.md) allowed. They now take the manual's step first, and keep every assertion. The first also demands a refusal until then.
-The sagas' ledger asks less in two places: [a thaw in the old epoch](bugs/saga-hurries-thaw-in-old-epoch.md), and [a revocation that the successor had overruled](bugs/saga-demands-overruled-revocation.md). The sagas' 17 planted breaks, and two new ones, are caught, and 1,300 fresh seeds pass: from 500001 to 500800, and 600001 to 600500. No second reader has seen those two changes.
+`TestARestartedCoordinatorNoticesThatEveryPartyHasLostAKey` and `TestACoordinatorWithNoNoteHidesNoLossFromAnother` made keys after a restore that no note could check, which only [a bug](bugs/note-that-shows-loss-ends-doubt.md) allowed. They now take the manual's step first, and keep every assertion. The first also demands a refusal until then. A second reader found both as strict. It found the two small tests that had replaced [a flaky one of readiness](bugs/refused-gateway-says-ready.md) weaker, so that is back, with four times the room.
+The sagas' ledger asks less in two places: [a thaw in the old epoch](bugs/saga-hurries-thaw-in-old-epoch.md), and [a revocation that the successor had overruled](bugs/saga-demands-overruled-revocation.md). The sagas' 17 planted breaks, and two new ones, are caught, and 1,300 fresh seeds pass: from 500001 to 500800, and 600001 to 600500. A second reader found both within the promises, but for the gap on the second page.

@@ -4,7 +4,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
-- [A gateway that was down through a handover polls before it hears of the successor](gateway-polls-before-it-hears-of-successor.md)
 - [A gateway that a successor does not list says that it is ready for jobs](unlisted-gateway-says-ready-for-jobs.md)
 - [A returning cell signs what the old epoch revoked, if the cell that saw the grant is down](returning-cell-still-ignores-revocation.md)
 - [A cell waits for a twin that has been removed, and denies its own operators' grants](removed-twin-leaves-grants-denied.md)
@@ -452,6 +451,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Succession, import and export (`keys/succession`, `keys/importing`, `keys/export`)
 
+- [A gateway that was down through a handover polled before it hears of the successor](gateway-polls-before-it-hears-of-successor.md)
 - [A gateway signed a job again while it linked to a successor](gateway-signs-before-it-links-to-successor.md)
 - [At a second refresh, `succession finish` passed over a stale `--destroy` path](finish-trusts-last-refreshs-list.md)
 - [`succession check` failed while owners froze keys](check-fails-while-keys-are-frozen.md)

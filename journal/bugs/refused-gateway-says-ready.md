@@ -6,6 +6,6 @@
 
 **Fix.** It is also unready, and sealed in Vault's API, while the parties lack room for every one of its clients. A balancer still falls back on it, so lookups, cancels and freezes go on. `status` still says that the cluster can sign, as it can for a smaller client, and shows `storage_full`.
 
-**Tests.** `TestAGatewayWithNoRoomIsUnready` in `internal/node/apiserver`, and the simulator's `fitness_test.go`. The tester's script shows the two together. A test on real processes failed now and then: in a room small enough to fill quickly, the parties could use up its last 3% too, and so give another cause.
+**Tests.** `TestAGatewayWithNoRoomIsUnready` in `internal/node/apiserver`, the simulator's `fitness_test.go`, and `TestAGatewayWhoseOnlyClientHasNoRoomIsNotReady` in `test/e2e`. With a room of 256 KiB the last failed now and then, since the parties could use up its last 3% too, and so give another cause. It now has 1 MiB.
 
 State: fixed

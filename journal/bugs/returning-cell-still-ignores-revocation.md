@@ -8,7 +8,7 @@
 - A twin that has skipped versions itself counts as an answer.
 - Four operators' policies must have been skipped, but one skip can hide the grant.
 
-**Left to try.** Forget a twin when its link falls, let none that has skipped answer, and count one skip. Each widens [the denial that never ends](removed-twin-leaves-grants-denied.md), so mend that with them.
+**Left to try.** Forget a twin when its link falls, let none that has skipped answer, and count one skip. Each widens [the denial that never ends](removed-twin-leaves-grants-denied.md), so mend that with them. One rule may do for both: a skip ends at the later word of one twin that has not skipped, or of every listed twin. It needs a flag on the wire, and would deny grants after two quick edits while a cell is down.
 
 **Test**, expected to fail: `test/open/testdata/campaign/returning-cell-still-ignores-revocation.mjs`.
 

@@ -8,7 +8,7 @@ Both epochs disable a key, and the new operators alone enable it again. Later th
 
 To take every new version of an old policy as a new revocation would let any edit there, for any key, undo all the successor's grants.
 
-**Fix.** The saga marks such a revocation as `Overruled`, and the old parties then pass it to nobody. It still binds them, and the successor as far as its own disks or a coordinator's have kept it.
+**Fix.** The saga marks such a revocation as `Overruled`, and the old parties then pass it to nobody. It still binds them, and the successor as far as its own disks or a coordinator's have kept it. A second reader found one gap: if the successor and the coordinators lose it before a rest, and the old disks are then replaced in turn, the ledger excuses the old epoch too.
 
 **Test.** "a second revocation that the successor loses" in `TestSagasThatOnceFailed`. "A first revocation that the successor loses" is its control, in which the key must stay stopped. `TestVerdicts` in `internal/testing/sim/ledger` has four cases.
 

@@ -18,7 +18,7 @@ Five answers in the records broke a row, and the tester judged them excused by t
 |---|---|
 | `sqlstore`, the limit, closing an ID, readiness and three commands | Nine faults, all in the new fixes, of which two stay open. Four gave a second signature. Two of their scripts now end at a refusal, as meant. Of 1,662 IDs that it left open beside dissenters, none was stuck. |
 | Restores, freezes and a successor's policies | Four faults in about 45 scenarios. Two were wrong answers, of which one stays open. |
-| Jobs across a succession, exports and room | Six faults. Two gave a second signature and an untrue `never_signed`, and a form of the second stays open. So does a lesser one, and one was the manual's figure for a quiet client. |
+| Jobs across a succession, exports and room | Six faults. Two gave a second signature and an untrue `never_signed`. A lesser one stays open, and one was the manual's figure for a quiet client. |
 
 ## Leads
 

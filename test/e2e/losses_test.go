@@ -60,18 +60,23 @@ func (c *cluster) restoreAll(backup string, flags ...string) {
 // hidesNoKey demands that a label gets no key, and that no listing is given.
 func (c *cluster) hidesNoKey(label, why string) {
 	c.t.Helper()
-	for _, args := range [][]string{{"keys", "create", label}, {"keys", "list"}} {
-		c.Await(func() error {
-			out, err := c.Run(append(args, "--timeout", "3s")...)
-			if err == nil {
-				c.t.Fatalf("oncesig %q printed:\n%s", args, out)
-			}
-			if strings.Contains(out, why) {
-				return nil
-			}
-			return err
-		})
-	}
+	c.keepsRefusing(why, "keys", "create", label)
+	c.keepsRefusing(why, "keys", "list")
+}
+
+// keepsRefusing demands that a command never succeeds, and soon says why.
+func (c *cluster) keepsRefusing(why string, args ...string) {
+	c.t.Helper()
+	c.Await(func() error {
+		out, err := c.Run(append(args, "--timeout", "3s")...)
+		if err == nil {
+			c.t.Fatalf("oncesig %q printed:\n%s", args, out)
+		}
+		if strings.Contains(out, why) {
+			return nil
+		}
+		return err
+	})
 }
 
 func TestNoLabelGetsASecondKeyAfterEveryDiskAndNoteIsLost(t *testing.T) {
@@ -235,7 +240,7 @@ func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAKey(t *testing.T) {
 	c.restoreAll(older)
 	c.hidesNoKey("late", "restore the latest backup")
 	c.giveUpLostKeys()
-	c.awaitOutput(false, "restore with --keys", 1, "keys", "create", "--timeout", "3s", "late")
+	c.keepsRefusing("restore with --keys", "keys", "create", "late")
 	c.endDoubt()
 	c.awaitOutput(true, "another", 1, "keys", "create", "another")
 }

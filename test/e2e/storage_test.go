@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -175,6 +176,34 @@ func TestAFullStoreRefusesWorkAndKeepsEverySignature(t *testing.T) {
 	}
 	c.Start(c.Parties[:4]...)
 	c.signs(c.Keys[0])
+}
+
+// The parties keep 3% of their room for smaller clients, and so stay ready. It must be more than they sign before the refusal begins.
+func TestAGatewayWhoseOnlyClientHasNoRoomIsNotReady(t *testing.T) {
+	const together = 16
+	c := startWithQuotas(t, 0, 1<<20)
+	var refused atomic.Bool
+	for sent := 0; !refused.Load(); sent += together {
+		if sent > 40000 {
+			t.Fatal("the room does not fill")
+		}
+		var calls sync.WaitGroup
+		for range together {
+			calls.Go(func() {
+				if r := c.post(c.Coordinators[0], "", "hello"); strings.Contains(fmt.Sprint(r.err()), "filled its share") {
+					refused.Store(true)
+				}
+			})
+		}
+		calls.Wait()
+	}
+	c.Await(func() error {
+		c.post(c.Coordinators[0], "", "hello") // for any room that is left
+		if code, body := c.fetch("GET", c.Coordinators[0].URL()+"/readyz"); code == http.StatusOK || !strings.Contains(body, "no room for this gateway's clients") {
+			return fmt.Errorf("/readyz gives %d, %s", code, body)
+		}
+		return nil
+	})
 }
 
 func TestAnExportAnswersItsAlarm(t *testing.T) {

@@ -28,8 +28,8 @@ type poll struct {
 // The gateway has heard that cell's lists by then, and hears the others' when they come. listen is called in the step in which a cell is asked.
 func (e *Epochs) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed, listen func() marking.Ear) error {
 	chain := e.chain.Load()
-	if no := e.missesSuccessor(chain); no != nil {
-		return no
+	if err := e.missesSuccessor(chain); err != nil {
+		return err
 	}
 	var cells [][]*cell
 	total := 0
@@ -61,7 +61,7 @@ func (e *Epochs) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark
 		select {
 		case no := <-verdicts:
 			if no == nil {
-				return nil
+				return e.missesSuccessor(chain) // of which it may have heard since
 			}
 			refusal = cmp.Or(refusal, no)
 		case <-ctx.Done():
@@ -85,7 +85,7 @@ func awaitOne(anchors []poll) {
 }
 
 // missesSuccessor refuses a poll that would pass by a successor which may be up, since a gateway there would not hear of its marks.
-func (e *Epochs) missesSuccessor(c *chain) *service.Refusal {
+func (e *Epochs) missesSuccessor(c *chain) error {
 	installed := c.epochs[0].view.Load().manifest
 	next := e.cfg.Note.Memo().Successor(installed.Cluster().ID)
 	follows, signing := next != nil && next.FirstCell > installed.FirstCell, c.signing()

@@ -18,6 +18,7 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 	"keelway.example/oncesig/internal/trust/mark"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // scripted is a station whose parties the test plays.
@@ -56,9 +57,17 @@ func link(epochs []*epoch) (cells []*cell) {
 				c.machine.LinkUp(ident.Peer{Cell: c.number, Party: p + 1})
 			}
 			c.fitness, cells = able{c.fitness}, append(cells, c)
+			list(c)
 		}
 	}
 	return cells
+}
+
+// list has a cell's parties say which manifests they have.
+func list(c *cell, manifests ...ident.Edition) {
+	for _, p := range c.machine.Relay().Parties() {
+		c.machine.Receive(p, &wire.Listing{Has: policy.Holding{Manifests: manifests}})
+	}
 }
 
 // answerAll has a cell's parties reply to the messages of one type, unless reply gives nil, and counts those.
@@ -84,6 +93,7 @@ func TestAnEarlierEpochsMarksAreCarriedToItsSuccessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, cells := linkedEpochs(successorOf(t, fixture.Seeded(1)).Manifest, 1)
 		cells[0].Station.(scripted).Advance(2 * time.Second) // for which it awaits the old epoch's freezes
+		list(cells[0])
 		cells[1].Station.(scripted).Advance(time.Second / 2)
 		answerAll(cells[1], func(*wire.FetchMarks) wire.Message { return &wire.MarkCopy{Upto: 1, Marks: make([]wire.KeptMark, 1)} })
 		if answerAll[*wire.MarkCopy](cells[0], nil) == 0 {
@@ -184,6 +194,7 @@ func TestMarksWaitForASuccessorWhoseManifestIsNotInstalled(t *testing.T) {
 		e.lookAhead()
 		ahead := link(e.chain.Load().ahead.epochs)
 		ahead[0].Station.(scripted).Advance(2 * time.Second) // for which it awaits the old epoch's freezes
+		list(ahead[0])
 		for _, order := range [][]*cell{{cells[0], ahead[0]}, {ahead[0], cells[0]}} {
 			ended = showMarks(t, e)
 			if answerAll(order[0], synced) == 0 || len(ended) > 0 {
@@ -214,6 +225,41 @@ func TestAGatewayThatHasLongBeenRunningLinksToASuccessorBeforeItPolls(t *testing
 			if answerAll(cells[0], synced); !strings.Contains(fmt.Sprint(<-ended), "linking") {
 				t.Error("it did without the successor")
 			}
+		}
+	})
+}
+
+func TestAPollCountsOnlyPartiesWhoseManifestsTheGatewayHas(t *testing.T) {
+	old := fixture.Seeded(1)
+	next := successorOf(t, old)
+	for ahead := range ident.Party(8) {
+		synctest.Test(t, func(t *testing.T) {
+			e, cells := linkedEpochs(old.Manifest, 1)
+			for p := range ahead {
+				peer := ident.Peer{Party: p + 1}
+				cells[0].machine.LinkDown(peer)
+				cells[0].machine.LinkUp(peer)
+			}
+			list(cells[0], next.Manifest.Edition())
+			ended := showMarks(t, e)
+			answerAll(cells[0], synced)
+			if err := <-ended; (err == nil) != (ahead <= 3) {
+				t.Errorf("while %d new links list a manifest that it lacks: %v", ahead, err)
+			}
+		})
+	}
+}
+
+func TestAPollFailsIfASuccessorIsHeardOfBeforeItEnds(t *testing.T) {
+	old := fixture.Seeded(1)
+	next := successorOf(t, old)
+	synctest.Test(t, func(t *testing.T) {
+		e, cells := linkedEpochs(old.Manifest, 1)
+		ended := showMarks(t, e)
+		synctest.Wait()
+		hearOf(e, next.Manifest)
+		if answerAll(cells[0], synced); !strings.Contains(fmt.Sprint(<-ended), "linking") {
+			t.Error("it did without the successor")
 		}
 	})
 }
